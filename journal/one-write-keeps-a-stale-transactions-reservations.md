@@ -12,4 +12,4 @@
 
 **Cost.** That of the earlier fix.
 
-**Not covered.** A handover merges a transaction's span locks. If its commit has locked any span in the group, all of them then wait for the outcome.
+**Not covered.** A handover merged a transaction's span reservations with the span locks of its commit, until [a later fix](reservation-after-an-add-stays-exclusive.md).

@@ -175,7 +175,7 @@ func (l *Leaseholder) validateReadSpans(r *request, prepare *wire.Prepare) bool 
 	switch {
 	case !isFinished:
 		if isFirstPiece {
-			l.locks.AcquireSpans(r.Owner, kv.CloneSpans(prepare.ReadSpans), r.evaluatedAt)
+			l.locks.ProtectSpans(r.Owner, kv.CloneSpans(prepare.ReadSpans), r.evaluatedAt)
 		}
 		return false
 	case key == nil && prepare.ReadTimestamp < l.state.GetHorizons().History:

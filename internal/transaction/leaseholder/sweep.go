@@ -118,7 +118,7 @@ func (l *Leaseholder) isAbandoned(r *request) bool {
 
 func (l *Leaseholder) checkCoordinators() {
 	now := l.Context.Now
-	var unpreparedIDs []kv.TransactionID
+	var staleIDs []kv.TransactionID
 	for index := range l.participantOrder {
 		p := &l.participantOrder[index]
 		if now < p.checkAt || (now < p.recheckAt && l.Context.IsNodeHealthy(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation)) {
@@ -132,17 +132,25 @@ func (l *Leaseholder) checkCoordinators() {
 			if pushAt := p.getPushTime(now); pushAt > now {
 				p.recheckAt = min(p.recheckAt, pushAt)
 			}
-		} else if p.recheckAt = 0; len(p.prepares) == 0 {
-			unpreparedIDs = append(unpreparedIDs, p.Transaction.ID)
-		} else if p.useCount == 0 {
-			l.locks.ReleaseReservations(&p.Owner)
+		} else {
+			p.recheckAt, staleIDs = 0, append(staleIDs, p.Transaction.ID)
 		}
 	}
 	// No commit depends on a reservation, so it does not wait for a recovery, whose record may be unavailable.
-	for _, id := range unpreparedIDs {
-		l.releaseReservations(id)
+	for _, id := range staleIDs {
+		l.releaseStaleReservations(id)
 	}
 	l.locks.RetryWoken()
+}
+
+// releaseStaleReservations is releaseReservations, but also applies after a Prepare. It waits for
+// the transaction's requests to end, because a paused validation depends on its in-memory locks.
+func (l *Leaseholder) releaseStaleReservations(id kv.TransactionID) {
+	if p := l.findParticipant(id); p != nil && p.useCount == 0 {
+		p.useCount++
+		l.locks.ReleaseReservations(&p.Owner)
+		l.releaseParticipant(p)
+	}
 }
 
 // hasRestarted is false for a record that a two-round Decide created, whose incarnation is 0.

@@ -20,10 +20,18 @@ func (t *Table) ReleaseSpans(owner *Owner, spans kv.SpanSet) {
 		return true
 	})
 	if len(owner.spanLocks) > 0 {
-		kept, lockedAt := kv.MakeSpanSet(owner.ListSpans()).RemoveSpans(spans), owner.spanLocks[0].lockedAt
-		isPrepared := slices.ContainsFunc(owner.spanLocks, func(l *spanLock) bool { return !l.isReservation })
+		var prepared, reserved []kv.Span
+		for _, l := range owner.spanLocks {
+			if l.isReservation {
+				reserved = append(reserved, l.Span)
+			} else {
+				prepared = append(prepared, l.Span)
+			}
+		}
+		lockedAt := owner.spanLocks[0].lockedAt
 		t.releaseSpanLocks(owner)
-		t.addSpanLocks(owner, kept.ListSpans(), lockedAt, !isPrepared)
+		t.addSpanLocks(owner, kv.MakeSpanSet(prepared).RemoveSpans(spans).ListSpans(), lockedAt, false)
+		t.addSpanLocks(owner, kv.MakeSpanSet(reserved).RemoveSpans(spans).ListSpans(), lockedAt, true)
 	}
 	if owner.CountLocks() == 0 {
 		t.Release(owner, false)

@@ -24,10 +24,15 @@ func (t *Table) FindSpanReserver(owner *Owner, spans []kv.Span) *Owner {
 	return nil
 }
 
-// ReserveSpans is AcquireSpans for spans that FindSpanReserver then finds.
-func (t *Table) ReserveSpans(owner *Owner, spans []kv.Span, now hlc.Timestamp) {
+// ProtectSpans is AcquireSpans for locks that are not replicated, which ReleaseReservations drops.
+func (t *Table) ProtectSpans(owner *Owner, spans []kv.Span, now hlc.Timestamp) {
 	owner.mayHaveReservations = true
-	if t.addSpanLocks(owner, spans, now, true); len(owner.spanLocks) > 0 {
+	t.addSpanLocks(owner, spans, now, true)
+}
+
+// ReserveSpans is ProtectSpans for spans that FindSpanReserver then finds.
+func (t *Table) ReserveSpans(owner *Owner, spans []kv.Span, now hlc.Timestamp) {
+	if t.ProtectSpans(owner, spans, now); len(owner.spanLocks) > 0 {
 		t.spanReservations = append(t.spanReservations, spanReservation{owner: owner, spans: kv.MakeSpanSet(spans)})
 	}
 }

@@ -16,7 +16,7 @@ type spanLock struct {
 	left, right *spanLock
 	// maxEnd is the highest End in the subtree, which is empty if any is unbounded.
 	maxEnd []byte
-	// isReservation is set if no Prepare depends on the lock.
+	// isReservation is set if no accepted Prepare depends on the lock.
 	isReservation bool
 }
 

@@ -65,7 +65,7 @@ type Owner struct {
 	minCommitTimestamp hlc.Timestamp
 	// isRaiseAwaited is set from TakeAwaited for a read outside a transaction until RaiseCommitTimestamp.
 	isRaiseAwaited bool
-	// mayHaveReservations is set from Reserve or ReserveSpans until ReleaseReservations.
+	// mayHaveReservations is set from Reserve, ReserveSpans or ProtectSpans until ReleaseReservations.
 	mayHaveReservations bool
 }
 
@@ -79,8 +79,8 @@ type lock struct {
 	previous, next *lock
 	mode           Mode
 	isInsertion    bool
-	// isPrepared is set by Acquire. Without it, the lock is only a reservation.
-	isPrepared bool
+	// preparedMode is what mode would be without Reserve. It is zero for a lock that is only a reservation.
+	preparedMode Mode
 	// isCommitted is set by MarkCommitted, and isAwaited once the lock has blocked a read.
 	isCommitted, isAwaited bool
 	// writeLockTimestamp is the lock timestamp of the first write with an effect, or zero. The
@@ -100,7 +100,7 @@ type keyState struct {
 	// first and last are the ends of the list of holders, in order of acquisition.
 	first, last *lock
 	contention  *contention
-	// bounds is valid while the holders are in ModeAdd.
+	// bounds is valid while the preparedMode of the holders is ModeAdd.
 	bounds bounds
 }
 
@@ -289,10 +289,18 @@ func (t *Table) getOrCreateLock(owner *Owner, key []byte, mode Mode, now hlc.Tim
 		if state.contention != nil {
 			state.contention.recordGrant(mode, now)
 		}
-	} else if l.mode != mode {
-		l.mode = ModeExclusive
+	} else {
+		l.mode = combineModes(l.mode, mode)
 	}
 	return l
+}
+
+// combineModes returns the mode of a lock that serves as both. held may be zero.
+func combineModes(held, requested Mode) Mode {
+	if held == 0 || held == requested {
+		return requested
+	}
+	return ModeExclusive
 }
 
 // Reserve takes an exclusive lock that does not block readers.
@@ -306,14 +314,15 @@ func (t *Table) Reserve(owner *Owner, key []byte, now hlc.Timestamp) {
 // Acquire locks the key of a write that nothing blocks. committed is the key's
 // newest version; it is needed only for the first pending add of a key.
 func (t *Table) Acquire(owner *Owner, write *kv.Write, sequence command.Sequence, lockTimestamp hlc.Timestamp, committed Balance) {
-	l := t.getOrCreateLock(owner, write.Key, GetMode(write), lockTimestamp)
-	if l.mode == ModeAdd {
+	mode := GetMode(write)
+	l := t.getOrCreateLock(owner, write.Key, mode, lockTimestamp)
+	if l.preparedMode = combineModes(l.preparedMode, mode); l.preparedMode == ModeAdd {
 		l.state.acceptAdd(l, write, committed)
 	}
 	if l.writeLockTimestamp == 0 && write.Effect != kv.EffectNone {
 		l.writeLockTimestamp = lockTimestamp
 	}
-	l.sequence, l.isInsertion, l.isPrepared = sequence, write.IsInsertion(), true
+	l.sequence, l.isInsertion = sequence, write.IsInsertion()
 	if invariants.Enabled {
 		l.state.checkHolders()
 	}
@@ -338,18 +347,21 @@ func (t *Table) Release(owner *Owner, committed bool) {
 	t.WakeWaiters(owner)
 }
 
-// ReleaseReservations drops the locks of owner that no Prepare has taken, and wakes its waiters.
+// ReleaseReservations leaves owner the locks and modes that its Prepares have taken, and wakes its waiters.
 func (t *Table) ReleaseReservations(owner *Owner) {
 	if !owner.mayHaveReservations {
 		return
 	}
 	owner.mayHaveReservations = false
 	owner.locks = slices.DeleteFunc(owner.locks, func(l *lock) bool {
-		if l.isPrepared {
-			return false
+		if l.preparedMode == 0 {
+			t.dropLock(l)
+			return true
 		}
-		t.dropLock(l)
-		return true
+		if !l.isCommitted { // Otherwise another exclusive lock may already follow it.
+			l.mode = l.preparedMode
+		}
+		return false
 	})
 	t.releaseSpanReservations(owner)
 	t.WakeWaiters(owner)

@@ -57,7 +57,5 @@ func TestReservationOfAFailedCoordinatorEndsOnAKeyWithItsAdd(t *testing.T) {
 		return nil
 	}
 	t.Run("Get", func(t *testing.T) { testcheck.RequireNoError(t, runRivalAdd(t, false)) })
-	t.Run("GetForUpdate", func(t *testing.T) {
-		testcheck.ExpectFailure(t, "A failed coordinator's reservation of a key that it has added to blocks other adds", runRivalAdd(t, true))
-	})
+	t.Run("GetForUpdate", func(t *testing.T) { testcheck.RequireNoError(t, runRivalAdd(t, true)) })
 }
