@@ -92,6 +92,8 @@ func (s *shard) handle(envelope *wire.Envelope) {
 	case kind == wire.KindClockEcho && envelope.Origin != envelope.From: // Otherwise the replica relays it.
 		s.node.liveness.HandleClockEcho(cmp.Or(envelope.Origin, envelope.From), *envelope.Body.(*wire.ClockEcho))
 	case kind == wire.KindUpdateDirectory && envelope.Body.(*wire.UpdateDirectory).ChangesHistoryHolds && !s.node.control.directoryCache.AdmitHoldChange(s.context.Now):
+	case s.router.IsProxyRequest(envelope):
+		s.router.HandleProxyRequest(envelope)
 	case wire.IsFreshRead(envelope.Body):
 		s.host.HandleFreshRead(envelope)
 	default:

@@ -26,7 +26,7 @@ func (id CallID) IsForRestore() bool { return id&RestoreCallFlag != 0 }
 type Envelope struct {
 	// From is the node that sent the frame. It is not encoded.
 	From kv.NodeID
-	// Origin is set on a request that a follower relays for a caller that cannot
+	// Origin is set on a request that a follower or a proxy relays for a caller that cannot
 	// reach the leaseholder, and on its response. It is the caller.
 	Origin kv.NodeID
 	Group  kv.GroupID

@@ -199,12 +199,13 @@ func (l *Leaseholder) delaysOthers(p *participant) bool {
 
 func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
 	id, recordGroup := p.Transaction.ID, l.Context.Directory.FindGroup(p.Transaction.RecordKey)
-	if l.Router.IsUnavailable(recordGroup) {
+	if l.Router.IsUnavailableToProxies(recordGroup) {
 		return
 	}
 	l.Context.Metrics.Count(metrics.RecoveryRequested)
 	request := &wire.Recover{ID: id, RecordKey: bytes.Clone(p.Transaction.RecordKey), Urgent: isUrgent}
-	p.recovery = l.Router.Call(recordGroup, request, l.Context.Now+recoveryTimeout, func(response wire.Message) {
+	p.recovery = &router.Call{Group: recordGroup, Request: request, Deadline: l.Context.Now + recoveryTimeout, MayUseProxy: true}
+	p.recovery.Handle = func(response wire.Message) {
 		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+maxPushInterval
 		outcome, isFinal := response.(*wire.Outcome)
 		if !isFinal || outcome.Status == wire.StatusUnknown || l.isHandoverProposed {
@@ -217,7 +218,8 @@ func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
 			l.locks.RetryWoken()
 			l.replica.ScheduleFlush()
 		}
-	})
+	}
+	l.Router.Start(p.recovery)
 }
 
 func (l *Leaseholder) cancelRecovery(p *participant) {

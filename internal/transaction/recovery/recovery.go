@@ -155,7 +155,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 			isUndecidable = true
 		}
 		if pendingCount--; pendingCount == 0 && isUndecidable {
-			j.hasUnavailableGroup = slices.ContainsFunc(groups, j.router.IsUnavailable)
+			j.hasUnavailableGroup = slices.ContainsFunc(groups, j.router.IsUnavailableToProxies)
 			j.finish(nil)
 		} else if pendingCount == 0 {
 			j.decide(command.MakeCommit(commitTimestamp))
@@ -163,7 +163,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 	}
 	for _, group := range groups {
 		j.context.Metrics.Count(metrics.RecoveryQuerySent)
-		calls.Start(j.router, &router.Call{Group: group, Request: queries[group], Deadline: j.context.Now + callTimeout, Handle: handle})
+		calls.Start(j.router, &router.Call{Group: group, Request: queries[group], Deadline: j.context.Now + callTimeout, Handle: handle, MayUseProxy: true})
 	}
 }
 

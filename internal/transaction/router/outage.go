@@ -38,6 +38,7 @@ type outage struct {
 	parked []wire.CallID
 	// awaitedNode, if not zero, is the node for which the replica on waitingNode waits.
 	waitingNode, awaitedNode kv.NodeID
+	proxy                    proxyRoute
 }
 
 // getProbeID returns a call ID that no call has, because serial is never zero.

@@ -58,6 +58,8 @@ type Call struct {
 	// TransferTime is how long copying a large request may delay its target, which then seems to have failed.
 	// Until then only a redirect or a lost connection repeats the request.
 	TransferTime time.Duration
+	// MayUseProxy is for a wire.Recover or wire.Query, which another node can send if this one reaches no leaseholder or relay.
+	MayUseProxy bool
 	// MayWait is as in wire.Envelope.
 	MayWait bool
 	// OnWaiting, if set, is called when the request starts to wait for a lock, and OnNext for wire.Waiting.IsNext.
@@ -75,6 +77,8 @@ type Call struct {
 	isRelayed bool
 	// isQueued is set while the call waits in the outbox.
 	isQueued bool
+	// nextProxySendAt is zero until sendToProxy has sent the call.
+	nextProxySendAt time.Duration
 }
 
 // callSlot repeats what a response and a tick need of a call, which saves them a cache miss.
@@ -155,7 +159,7 @@ func (r *Router) Start(call *Call) {
 		call.id |= wire.RestoreCallFlag
 	}
 	r.slots[slot] = callSlot{call: call, id: call.id}
-	call.redirectCount, call.backoffCount, call.isQueued = 0, 0, false
+	call.redirectCount, call.backoffCount, call.isQueued, call.nextProxySendAt = 0, 0, false, 0
 	if call.Priority != 0 {
 		r.backlog.waitingCount++
 	}
@@ -315,6 +319,8 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	}
 	call := r.findCall(envelope.CallID)
 	switch {
+	case isProxyProbe(envelope.CallID):
+		r.recordProxy(envelope)
 	case call == nil:
 	case isRedirect && r.confirmsRoute(call, envelope.From, redirect.Leader):
 		r.finish(call, redirect)
@@ -376,6 +382,7 @@ func (r *Router) Tick() {
 		case maySkip && now < r.slots[slot].recheckAt && r.context.IsNodeHealthy(r.slots[slot].target) && !r.context.Liveness.IsQuiet(r.slots[slot].target):
 		case call.target == 0 && r.context.Directory.Groups[call.Group].IsRemoved():
 			r.handleMoved(call, 0, wire.Moved{IsGroupRemoved: true})
+		case call.target == 0 && call.MayUseProxy && now < call.Deadline && r.sendToProxy(call):
 		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
 			r.finish(call, nil)
 		case call.target == 0:
