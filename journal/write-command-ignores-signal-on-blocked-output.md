@@ -11,3 +11,5 @@
 **Test.** `TestInterruptedCommandDoesNotWaitForItsBlockedOutput`, whose three new cases time out without the fix. The finder's script exits 0.
 
 **Cost.** A goroutine and a copy per write. A bulk command that cannot print its summary exits with code 1, as it does on a closed pipe.
+
+A model testing the operator's tools found the same for `export` after SIGHUP, whose error message blocked. This fix covers that, and its script exits 0.

@@ -21,6 +21,7 @@ const (
 type commitState struct {
 	machine      commitstate.Machine
 	lastSequence command.Sequence
+	slowestClock clockBound
 	// lockedGroups has every group that may hold a lock, with duplicates.
 	lockedGroups []kv.GroupID
 	// unsentSpans is nil, or the parts of readSpans that no piece has sent. It then has at least one.
@@ -147,6 +148,9 @@ func (t *transaction) stageCommit() {
 }
 
 func (t *transaction) sendPrepares(prepares []prepareCall, kind commitstate.EventKind) {
+	if t.machine.CountUnreplicated() == 0 {
+		t.slowestClock.firstSentAt = t.context.Now
+	}
 	handle, onWaiting := t.buffers.handlePrepareResult, t.buffers.handleWaiting
 	for index := range prepares {
 		call := &prepares[index].call
@@ -168,8 +172,7 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	case !hasResponse:
 		t.abort(t.newPrepareTimeoutError())
 	case result.Status == wire.PrepareReplicated:
-		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareReplicated, Timestamp: result.LockTimestamp})
-		t.resumeRejection()
+		t.handleReplicatedPrepare(result.LockTimestamp)
 	case result.Status == wire.PrepareConflict || result.Status == wire.PrepareConditionFailed || result.Status == wire.PrepareQueueFull:
 		t.handleRejection(result)
 	case result.Status == wire.PrepareDiskFull:

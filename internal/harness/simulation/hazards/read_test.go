@@ -35,9 +35,16 @@ func TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock(t *testing.T) {
 			slowHost, _, _ := s.getInitialMembers(bob)
 			// Only the nodes of alice's group and the coordinator learn of the fast clock.
 			s.blockLinks(s.cluster.Hosts[:3], append(slices.Clone(s.cluster.Hosts[3:6]), s.observer))
-			s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(200*time.Millisecond))
+			// The delay of the Prepares hides the step from the coordinator, which would otherwise raise the slow clock.
+			const clockStep = 200 * time.Millisecond
+			delayed := s.holdMessages(messages{class: prepares, from: s.coordinator})
+			transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
+			delayed.awaitMessage()
+			s.runFor(clockStep + 10*time.Millisecond)
+			s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(clockStep))
 			resolution := s.holdMessages(messages{class: outcomes, key: bob})
-			commitTimestamp := s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+			delayed.releaseMessages()
+			commitTimestamp := transfer.requireCommit()
 			scan := s.submitScan(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob), End: []byte(carol)}, Limit: limit})
 			s.awaitEvent("lock_wait")
 			requireBelow(s, "leaseholder_clock", slowHost.GetNode().ReadClusterTime(), commitTimestamp)
