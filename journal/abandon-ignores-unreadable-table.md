@@ -10,4 +10,4 @@
 
 **Tests.** `TestPlanReportsASurvivorWithTheOnlyCopyOfRows` failed before. `TestReplicaIsARowSourceOnlyIfItsLogDoesNotSuffice` covers the comparison.
 
-**Cost.** An intact only copy has the sign too. The command does not refuse, so an operator who accepts the loss can still lose those groups.
+**Cost.** An intact only copy has the sign too. The command [did not yet refuse](abandon-proceeds-past-an-only-copy.md).

@@ -36,7 +36,7 @@ An abandoned node is rejected permanently, and keeps its data.`
 	zone := command.Flags().String("zone", "", "abandon every node of this zone that is down")
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the effect, and whether a remaining disk has signs of loss")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that commits which only these nodes hold may be lost")
-	acceptsUnavailableGroups := command.Flags().Bool("accept-unavailable-groups", false, "continue although a group has a second replica that is down or has lost its rows")
+	acceptsUnavailableGroups := command.Flags().Bool("accept-unavailable-groups", false, "continue although a group has a second replica that is down, has lost its rows or is far behind")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if (len(arguments) == 0) == (*zone == "") {
 			return errors.New("pass either a NODE or --zone")
@@ -60,11 +60,8 @@ An abandoned node is rejected permanently, and keeps its data.`
 		}
 		plan := abandonment.MakePlan(report, nodeIDs)
 		if !*isDryRun {
-			if plan.DependentGroupCount > 0 && !*acceptsUnavailableGroups {
-				return fmt.Errorf("%s; start it first, or pass --accept-unavailable-groups", describeDependentGroups(plan))
-			}
-			if plan.DamagedGroupCount > 0 && !*acceptsUnavailableGroups {
-				return fmt.Errorf("%s; start it instead, or pass --accept-unavailable-groups", describeDamagedGroups(plan))
+			if risk := describeAvailabilityRisk(plan); risk != "" && !*acceptsUnavailableGroups {
+				return fmt.Errorf("%s, or pass --accept-unavailable-groups", risk)
 			}
 			if err := plan.Execute(command.Context(), pool); err != nil {
 				return err
@@ -81,6 +78,23 @@ func selectAbandonedNodes(report *clusterstatus.Report, arguments []string, zone
 	}
 	nodeID, err := abandonment.SelectNode(report, arguments[0])
 	return []uint32{nodeID}, err
+}
+
+// describeAvailabilityRisk returns why a group might never serve again and how to avoid that, or an empty string.
+func describeAvailabilityRisk(plan *abandonment.Plan) string {
+	switch {
+	case plan.DependentGroupCount > 0:
+		return describeDependentGroups(plan) + "; start it first"
+	case plan.DamagedGroupCount > 0:
+		return describeDamagedGroups(plan) + "; start it instead"
+	case plan.SingleCopyGroupCount > 0:
+		return fmt.Sprintf("%s; start node %s instead", describeSingleCopyGroups(plan), clusterstatus.FormatNodeIDs(plan.NodeIDs))
+	}
+	return ""
+}
+
+func describeSingleCopyGroups(plan *abandonment.Plan) string {
+	return fmt.Sprintf("%d groups have rows on only one remaining disk, and never serve again if it has a damaged table", plan.SingleCopyGroupCount)
 }
 
 func describeDependentGroups(plan *abandonment.Plan) string {
@@ -111,8 +125,7 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 	case plan.DamagedGroupCount > 0:
 		fmt.Fprintf(table, "\nAcknowledged commits may be lost: %s.\n", describeDamagedGroups(plan))
 	case plan.SingleCopyGroupCount > 0:
-		fmt.Fprintf(table, "\nAcknowledged commits may be lost: besides any sign in a log, %d groups have rows on only one remaining disk, and never serve again if it has a damaged table.\n",
-			plan.SingleCopyGroupCount)
+		fmt.Fprintf(table, "\nAcknowledged commits may be lost: besides any sign in a log, %s.\n", describeSingleCopyGroups(plan))
 	case plan.HasLossSigns:
 		fmt.Fprintln(table, "\nA remaining disk shows signs of loss. Acknowledged commits may be lost, unless it is a complete copy of a stopped node.")
 	default:

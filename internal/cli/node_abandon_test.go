@@ -13,6 +13,8 @@ import (
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
@@ -85,6 +87,15 @@ func (c commandCluster) waitForReadiness(index int, expected bool) {
 	}
 }
 
+func (c commandCluster) countLogTruncations(index int) uint64 {
+	c.t.Helper()
+	pool := adminclient.Pool{}
+	defer pool.Close()
+	status := pool.GetStatuses(c.t.Context(), c.Endpoints[index:index+1])[0]
+	c.requireSuccess(status.Err)
+	return status.EventCounts[metrics.LogTruncated.String()]
+}
+
 // restartOnCopy replaces the node's data directory with a file copy of it.
 func (c commandCluster) restartOnCopy(index int) {
 	original, copied := c.GetConfig(index).DataDirectory, c.t.TempDir()
@@ -131,4 +142,37 @@ func TestCopiedNodeWaitsUntilTheStoppedNodeIsAbandoned(t *testing.T) {
 	cluster.requireOutput(exitSuccess, "", "put", "alice", "101")
 	cluster.requireSuccess(cluster.WipeNode(2))
 	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
+}
+
+// startClusterWithOnlyCopy returns a cluster that waits for the stopped node 0, and whose node 2 needs the rows of node 1.
+func startClusterWithOnlyCopy(t *testing.T) commandCluster {
+	cluster := commandCluster{t, servertest.StartCluster(t, servertest.Options{
+		Configure: func(_ int, config *server.Config) { config.CheckpointLogBytes = 32 << 10 },
+	})}
+	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
+	cluster.requireSuccess(cluster.StopNode(2))
+	cluster.requireOutput(exitSuccess, "", "put", "alice", "100", "--timeout=1m")
+	// After its restart, node 1 has no entry that precedes its latest checkpoint. The first two may have started before a put was applied.
+	for endCount := cluster.countLogTruncations(1) + 3; cluster.countLogTruncations(1) < endCount; {
+		cluster.requireOutput(exitSuccess, "", "put", "filler", strings.Repeat("v", 2000), "--timeout=1m")
+	}
+	cluster.requireSuccess(cluster.StopNode(0))
+	cluster.restartOnCopy(1)
+	cluster.requireSuccess(cluster.RestartNode(2))
+	cluster.waitForOutput("only_copy", "node", "abandon", cluster.Endpoints[0], "--dry-run")
+	return cluster
+}
+
+func TestAbandonmentIsRefusedWhileOneSurvivorHasTheOnlyCopyOfRows(t *testing.T) {
+	cluster := startClusterWithOnlyCopy(t)
+	cluster.requireOutput(exitFailure, "--accept-unavailable-groups", "node", "abandon", cluster.Endpoints[0], "--accept-data-loss")
+	cluster.requireSuccess(cluster.RestartNode(0))
+	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
+	cluster.requireOutput(exitSuccess, "100", "get", "alice", "--timeout=2m")
+}
+
+func TestAcceptedAbandonmentResumesTheGroupsOfAnIntactOnlyCopy(t *testing.T) {
+	cluster := startClusterWithOnlyCopy(t)
+	cluster.waitForOutput("no longer wait", "node", "abandon", cluster.Endpoints[0], "--accept-data-loss", "--accept-unavailable-groups")
+	cluster.requireOutput(exitSuccess, "100", "get", "alice", "--timeout=2m")
 }

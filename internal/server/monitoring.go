@@ -109,7 +109,10 @@ func (d *driver) addLeasesAndLocks(ctx context.Context, response *parakvv1.Sampl
 			response.WaitingReplicas = append(response.WaitingReplicas, waiting)
 		}
 		if replica.IsLeaderless {
-			leaderless := &parakvv1.LeaderlessReplica{GroupId: uint32(replica.Group), AppliedIndex: replica.AppliedIndex, FirstLogIndex: replica.FirstIndex, HasRowGaps: replica.HasRowGaps}
+			leaderless := &parakvv1.LeaderlessReplica{
+				GroupId: uint32(replica.Group), AppliedIndex: replica.AppliedIndex, HasRowGaps: replica.HasRowGaps,
+				FirstLogIndex: replica.FirstIndex, CompactedTerm: replica.CompactedTerm, LastLogIndex: replica.LastIndex, LastLogTerm: replica.LastTerm,
+			}
 			for _, id := range slices.Concat(replica.Voters, replica.Outgoing) {
 				leaderless.VoterNodeIds = append(leaderless.VoterNodeIds, uint32(id.Node()))
 			}

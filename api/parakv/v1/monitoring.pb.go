@@ -547,7 +547,11 @@ type LeaderlessReplica struct {
 	// A voter that lacks an earlier entry needs this replica's rows.
 	FirstLogIndex uint64 `protobuf:"varint,4,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"`
 	// It still lacks rows of a snapshot.
-	HasRowGaps    bool `protobuf:"varint,5,opt,name=has_row_gaps,json=hasRowGaps,proto3" json:"has_row_gaps,omitempty"`
+	HasRowGaps bool `protobuf:"varint,5,opt,name=has_row_gaps,json=hasRowGaps,proto3" json:"has_row_gaps,omitempty"`
+	// The term of the entry before first_log_index.
+	CompactedTerm uint64 `protobuf:"varint,6,opt,name=compacted_term,json=compactedTerm,proto3" json:"compacted_term,omitempty"`
+	LastLogIndex  uint64 `protobuf:"varint,7,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	LastLogTerm   uint64 `protobuf:"varint,8,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +619,27 @@ func (x *LeaderlessReplica) GetHasRowGaps() bool {
 		return x.HasRowGaps
 	}
 	return false
+}
+
+func (x *LeaderlessReplica) GetCompactedTerm() uint64 {
+	if x != nil {
+		return x.CompactedTerm
+	}
+	return 0
+}
+
+func (x *LeaderlessReplica) GetLastLogIndex() uint64 {
+	if x != nil {
+		return x.LastLogIndex
+	}
+	return 0
+}
+
+func (x *LeaderlessReplica) GetLastLogTerm() uint64 {
+	if x != nil {
+		return x.LastLogTerm
+	}
+	return 0
 }
 
 type AwaitedNode struct {
@@ -1404,14 +1429,17 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"U\n" +
 	"\x0eWaitingReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12(\n" +
-	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"\xc3\x01\n" +
+	"\x10awaited_node_ids\x18\x02 \x03(\rR\x0eawaitedNodeIds\"\xb4\x02\n" +
 	"\x11LeaderlessReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12$\n" +
 	"\x0evoter_node_ids\x18\x03 \x03(\rR\fvoterNodeIds\x12&\n" +
 	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12 \n" +
 	"\fhas_row_gaps\x18\x05 \x01(\bR\n" +
-	"hasRowGaps\"w\n" +
+	"hasRowGaps\x12%\n" +
+	"\x0ecompacted_term\x18\x06 \x01(\x04R\rcompactedTerm\x12$\n" +
+	"\x0elast_log_index\x18\a \x01(\x04R\flastLogIndex\x12\"\n" +
+	"\rlast_log_term\x18\b \x01(\x04R\vlastLogTerm\"w\n" +
 	"\vAwaitedNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

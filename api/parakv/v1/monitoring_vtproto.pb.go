@@ -517,6 +517,21 @@ func (m *LeaderlessReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastLogTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLogTerm))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LastLogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLogIndex))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CompactedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompactedTerm))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasRowGaps {
 		i--
 		if m.HasRowGaps {
@@ -1428,6 +1443,15 @@ func (m *LeaderlessReplica) SizeVT() (n int) {
 	}
 	if m.HasRowGaps {
 		n += 2
+	}
+	if m.CompactedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompactedTerm))
+	}
+	if m.LastLogIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastLogIndex))
+	}
+	if m.LastLogTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastLogTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3222,6 +3246,63 @@ func (m *LeaderlessReplica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRowGaps = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompactedTerm", wireType)
+			}
+			m.CompactedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompactedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLogIndex", wireType)
+			}
+			m.LastLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLogTerm", wireType)
+			}
+			m.LastLogTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLogTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6334,6 +6415,63 @@ func (m *LeaderlessReplica) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasRowGaps = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompactedTerm", wireType)
+			}
+			m.CompactedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompactedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLogIndex", wireType)
+			}
+			m.LastLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLogTerm", wireType)
+			}
+			m.LastLogTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLogTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

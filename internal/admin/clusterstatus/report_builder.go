@@ -188,12 +188,18 @@ func MergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
 func listRowSources(replicas map[uint32]*parakvv1.LeaderlessReplica) (nodeIDs []uint32) {
 	for sourceID, source := range replicas {
 		for otherID, other := range replicas {
-			if otherID != sourceID && (other.HasRowGaps || other.AppliedIndex+1 < source.FirstLogIndex) {
+			if otherID != sourceID && (other.HasRowGaps || !hasCompactedEntries(other, source)) {
 				nodeIDs = MergeNodeIDs(nodeIDs, sourceID)
 			}
 		}
 	}
 	return nodeIDs
+}
+
+// hasCompactedEntries reports whether replica has applied the entries that source has compacted, or is known to have them in its log.
+func hasCompactedEntries(replica, source *parakvv1.LeaderlessReplica) bool {
+	return replica.AppliedIndex+1 >= source.FirstLogIndex ||
+		(replica.LastLogIndex+1 >= source.FirstLogIndex && replica.LastLogTerm == source.CompactedTerm)
 }
 
 // addGroups finds the degraded groups and states the problems of the cluster.

@@ -41,6 +41,8 @@ type Description struct {
 	IsContradicted bool
 	// FirstIndex is the first entry that it can send to a voter without a snapshot.
 	FirstIndex uint64
+	// CompactedTerm is the term of the entry before FirstIndex, and LastTerm that of the entry at LastIndex.
+	CompactedTerm, LastTerm uint64
 	// HasRowGaps is set while it votes and appends, but still receives the rows of a snapshot.
 	HasRowGaps bool
 	// IsLeaderless is set if it has no lease and supports no live leader.
@@ -54,6 +56,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 			Group: r.group, ID: r.id, Voters: r.membership.Voters, Learners: r.membership.Learners, Outgoing: r.membership.Outgoing,
 			Term: r.term, AppliedIndex: r.appliedIndex, FirstIndex: r.log.GetCompactedIndex() + 1, LastIndex: r.log.GetLastIndex(), HasLease: r.isServing(),
 		}
+		d.CompactedTerm, d.LastTerm = r.log.GetCompactedTerm(), r.getEntryTerm(d.LastIndex)
 		d.Spans, d.IsFrozen = r.state.GetOwnership().Spans.ListSpans(), r.state.GetOwnership().Frozen != nil
 		// A leader also reports during a transfer or a lapse of its lease, but an isolated one may have been deposed.
 		isConnectedLeader := r.leadership != nil && slices.ContainsFunc(r.membership.Voters, r.isReachablePeer)
