@@ -45,7 +45,8 @@ func (f *dataFlags) addEncodingFlag(command *cobra.Command) {
 }
 
 func (f *dataFlags) buildClientConfig(command *cobra.Command) client.Config {
-	return client.Config{Endpoints: f.endpoints, Zone: f.zone, RequestTimeout: f.timeout, TLSDirectory: getTLSDirectory(command)}
+	// An endpoint may be a gRPC load balancer, which cannot forward the direct stream.
+	return client.Config{Endpoints: f.endpoints, Zone: f.zone, RequestTimeout: f.timeout, TLSDirectory: getTLSDirectory(command), DisableDirectStream: true}
 }
 
 // runWithClient connects, calls run and flushes what it printed.
