@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -22,13 +23,26 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 		return CommitResult{}, err
 	}
 	var result CommitResult
-	state := attemptState{deadline: computeCommitDeadline(ctx), isUpload: isLargeBatch(operations)}
+	state := attemptState{deadline: computeCommitDeadline(ctx), uploadTimeout: estimateUploadTimeout(operations)}
 	err := db.runAttempts(ctx, &state, func() (err error) {
 		result, err = db.attemptBatch(ctx, &state, operations)
 		return err
 	})
 	result.AttemptCount = state.attemptCount
 	return result, err
+}
+
+// estimateUploadTimeout returns zero for a small batch. It allows 10 s per MiB and not the call's whole
+// timeout, because a commit that is cancelled without contact returns only at the deadline of its attempt.
+func estimateUploadTimeout(operations []Operation) time.Duration {
+	byteCount := 0
+	for index := range operations {
+		byteCount += len(operations[index].key) + len(operations[index].value)
+	}
+	if byteCount <= largeRequestBytes {
+		return 0
+	}
+	return time.Duration(byteCount) * 10 * time.Second / (1 << 20)
 }
 
 // Put sets key to value in a transaction of its own.
@@ -50,7 +64,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 		return CommitResult{}, err
 	}
 	defer db.endCommit()
-	deadline := state.limitDeadline(parakvv1.DefaultRequestTimeout)
+	deadline := state.limitDeadline(min(parakvv1.DefaultRequestTimeout+state.uploadTimeout, parakvv1.MaxTimeout))
 	sendDeadline, err := connection.computeSendDeadline(deadline)
 	if err != nil {
 		return CommitResult{}, err
@@ -65,6 +79,9 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	}
 	connection.sendFromCaller()
 	response, err := connection.waitForCall(ctx, call)
+	if state.uploadTimeout > 0 && time.Until(deadline) < parakvv1.DefaultRequestTimeout/2 {
+		state.uploadTimeout = parakvv1.MaxTimeout // The estimate may be too short for any attempt.
+	}
 	if state.observeFailure(response); state.priority == 0 && err != nil && isResponseMissing(err) {
 		state.priority = commit.estimatePriority()
 	}

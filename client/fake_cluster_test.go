@@ -90,6 +90,7 @@ func (c *fakeCluster) connect(t testing.TB, config Config) *DB {
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, testTimeout)
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, testTimeout)
 	config.TransactionTimeout = cmp.Or(config.TransactionTimeout, testTimeout)
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, testTimeout)
 	db, err := Connect(t.Context(), config)
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { db.Close() })

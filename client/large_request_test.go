@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -123,4 +124,24 @@ func TestOnlyLargeBatchesQueueBehindTheUploadToADiscoveredNode(t *testing.T) {
 	requireEqual(t, "large batch is queued", isQueuedBehindUpload(largeRequestBytes), true)
 	setLargeSentBytes(0)
 	requireEqual(t, "large batch is queued after the upload", isQueuedBehindUpload(largeRequestBytes), false)
+}
+
+func TestAttemptTimeoutOfALargeBatchCoversItsUpload(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{RequestTimeout: parakvv1.MaxTimeout})
+	getTimeout := func(request *parakvv1.Request) time.Duration {
+		return time.Duration(request.TimeoutMicroseconds) * time.Microsecond
+	}
+	cluster.scriptHandlers(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		time.Sleep(getTimeout(request))
+		return responseUnavailable(node, request)
+	})
+	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, make([]byte, largeRequestBytes))))
+	testcheck.RequireNoError(t, dropValue(db.CommitBatch(t.Context(), slices.Repeat([]Operation{Put(keyA, make([]byte, 1<<20))}, 11)...)))
+	for index, isLong := range []bool{false, true, true} {
+		if timeout := getTimeout(cluster.listRequests(isBatch)[index].Request); (timeout > time.Minute) != isLong {
+			t.Errorf("request %d has timeout=%v, expected is_long=%v", index, timeout, isLong)
+		}
+	}
 }

@@ -81,9 +81,9 @@ type attemptState struct {
 	deadline time.Time
 	// persistent lifts the limits on retries after ErrOverloaded.
 	persistent bool
-	// isUpload is set for a large batch.
-	isUpload bool
-	priority uint64
+	// uploadTimeout extends each attempt of a large batch. It is zero for any other call.
+	uploadTimeout time.Duration
+	priority      uint64
 	// conflictKeys have aborted earlier attempts.
 	conflictKeys map[string]struct{}
 	// node got the latest attempt. The next attempt prefers another node.
@@ -106,7 +106,7 @@ func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connect
 	if (s.unavailableCount+1)%fallbackAttemptInterval == 0 {
 		connection = cmp.Or(pool.pickFallback(s.node), connection)
 	}
-	if s.isUpload {
+	if s.uploadTimeout > 0 {
 		connection = pool.redirectUpload(connection, s.node)
 	}
 	s.node = connection.node

@@ -19,6 +19,7 @@ type stepPipeline struct {
 	ctx      context.Context
 	state    *attemptState
 	deadline time.Time
+	idle     idleState
 
 	// The first step sets the remaining fields.
 	connection       *connection
@@ -142,7 +143,7 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 	p.stopAutoRollback = context.AfterFunc(p.ctx, p.sendRollback)
 	step.Begin = &parakvv1.BeginTransaction{
 		Options:                 p.db.config.buildOptions(p.state.priority),
-		IdleTimeoutMicroseconds: uint64(p.db.config.IdleTimeout.Microseconds()),
+		IdleTimeoutMicroseconds: uint64(parakvv1.MaxTimeout.Microseconds()), // idleState and the heartbeats replace it.
 		SendsHeartbeats:         true,
 	}
 	connection.extendHeartbeats(p.deadline)

@@ -143,7 +143,7 @@ func (t *Transaction) Scan(ctx context.Context, span Span, options ScanOptions) 
 // timestamp and no ID.
 func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	var result CommitResult
-	err := t.runStep(func() error {
+	err := t.runCall(func() error {
 		if t.steps.connection == nil {
 			return t.steps.checkContexts(ctx)
 		}
@@ -190,14 +190,25 @@ func (t *Transaction) sendCommit(ctx context.Context) (err error) {
 // Rollback ends the transaction without committing it. It does not wait for the
 // node and does nothing after Commit, so it can be deferred.
 func (t *Transaction) Rollback() {
-	if t.failure == nil {
+	if t.failure == nil && t.steps.endPause() == nil {
 		t.steps.rollBack()
 	}
 	t.failure = ErrTransactionDone
 }
 
-// runStep makes the first error permanent.
+// runStep is runCall for a step that leaves the transaction open.
 func (t *Transaction) runStep(step func() error) error {
+	if t.runCall(step) == nil {
+		t.steps.startPause()
+	}
+	return t.failure
+}
+
+// runCall makes the first error permanent.
+func (t *Transaction) runCall(step func() error) error {
+	if t.failure == nil {
+		t.failure = t.steps.endPause()
+	}
 	if t.failure == nil {
 		if t.failure = step(); t.failure != nil {
 			t.steps.rollBack()

@@ -2,15 +2,6 @@ package client
 
 import "slices"
 
-// isLargeBatch counts only keys and values.
-func isLargeBatch(operations []Operation) bool {
-	byteCount := 0
-	for index := range operations {
-		byteCount += len(operations[index].key) + len(operations[index].value)
-	}
-	return byteCount > largeRequestBytes
-}
-
 // findActiveUpload returns uploadConnection while that is responsive and has a large request, and otherwise nil.
 func (n *node) findActiveUpload() *connection {
 	c := n.uploadConnection.Load()

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -63,6 +64,18 @@ func TestLargeCommitSucceedsOverASlowUplink(t *testing.T) {
 			requireNoError(t, getError(db.Put(ctx, newKeyFactory()("a"), make([]byte, 512<<10))))
 		})
 	}
+}
+
+func TestUploadOfAStepIsNotIdleTime(t *testing.T) {
+	ctx := newTimeoutContext(t, conditionTimeout)
+	address, _ := startSlowUplink(t)
+	db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, IdleTimeout: time.Second, TransactionTimeout: conditionTimeout})
+	requireNoError(t, err)
+	defer db.Close()
+	key := newKeyFactory()("a")
+	requireNoError(t, getError(db.RunTransaction(ctx, func(txn *client.Transaction) error {
+		return errors.Join(getError(txn.Get(ctx, key)), txn.Put(ctx, key, make([]byte, 512<<10)))
+	})))
 }
 
 func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {

@@ -69,7 +69,6 @@ type Cluster struct {
 func Connect(ctx context.Context, config Config) (*Cluster, error) {
 	config.Parallelism = cmp.Or(config.Parallelism, DefaultParallelism)
 	config.Client.RequestTimeout = cmp.Or(config.Client.RequestTimeout, parakvv1.DefaultRequestTimeout)
-	// A node counts the download of a transaction's rows as idle time.
 	config.Client.TransactionTimeout, config.Client.IdleTimeout = config.Client.RequestTimeout, config.Client.RequestTimeout
 	// gRPC decodes and encodes large messages outside the nodes' event loops.
 	config.Client.DisableDirectStream = true
