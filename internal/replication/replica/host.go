@@ -53,6 +53,8 @@ type Host struct {
 	encoder   codec.Codec
 	record    logRecord
 	logPool   memorylog.Pool
+	// excessLogBytes is the sum of leadership.excessLogBytes.
+	excessLogBytes int
 	// outgoing is the Raft message that is being sent.
 	outgoing      wire.Raft
 	proposedEntry [1]wire.RaftEntry

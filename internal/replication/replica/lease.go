@@ -42,6 +42,8 @@ type leadership struct {
 	handover           *handoverRun
 	// inheritedMatchedIndex is the highest matchedIndex of earlier terms. A stopped voter reports none in this one.
 	inheritedMatchedIndex uint64
+	// excessLogBytes is the size of the entries that were proposed since a voter began to block writes.
+	excessLogBytes int
 }
 
 type follower struct {
@@ -97,6 +99,7 @@ func (r *Replica) beginLeadership() {
 
 func (r *Replica) endLeadership() {
 	r.endAcknowledgements()
+	r.releaseExcessLogBytes()
 	ended := r.leadership
 	r.leadership = nil
 	for _, f := range ended.followers {
@@ -258,6 +261,10 @@ func (r *Replica) tickLeader() bool {
 		return true
 	}
 	isBusy = r.probeFollowers() || isBusy
+	if r.FindVoterThatBlocksWrites() == 0 {
+		r.releaseExcessLogBytes()
+	}
+	isBusy = l.excessLogBytes > 0 || isBusy
 	isBusy = r.transferLeaseIfSlow() || isBusy
 	if r.isServing() {
 		isBusy = r.reconcileMembership() || isBusy

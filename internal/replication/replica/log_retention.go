@@ -13,6 +13,7 @@ import (
 // An entry is a log-only replica's only copy of a write that it has acknowledged. It therefore retains
 // each entry until all voters have it, in memory and in its checkpoint. It never refuses an append, which a
 // repair needs too. Instead the leaseholder refuses writes once the retained entries reach their limit.
+// Aborts, fences and outcomes have a second limit, which the leader counts.
 
 // retainedEntries are the applied entries in the checkpoint of a log-only replica.
 type retainedEntries struct {
@@ -75,4 +76,22 @@ func (r *Replica) FindVoterThatBlocksWrites() kv.NodeID {
 		}
 	}
 	return 0
+}
+
+// IsLogExhausted implements leaseholder.Replica. It uses the other half of the budget.
+func (r *Replica) IsLogExhausted() bool {
+	return r.host.excessLogBytes > r.host.config.RetainedLogBytes/2 && r.FindVoterThatBlocksWrites() != 0
+}
+
+// countExcessLogBytes takes the size of a proposed entry, which counts if a voter blocks writes.
+func (r *Replica) countExcessLogBytes(byteCount int) {
+	if r.FindVoterThatBlocksWrites() != 0 {
+		r.leadership.excessLogBytes += byteCount
+		r.host.excessLogBytes += byteCount
+	}
+}
+
+func (r *Replica) releaseExcessLogBytes() {
+	r.host.excessLogBytes -= r.leadership.excessLogBytes
+	r.leadership.excessLogBytes = 0
 }

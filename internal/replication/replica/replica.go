@@ -297,6 +297,7 @@ func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) 
 		}
 	}
 	r.leadership.lastIndex++
+	r.countExcessLogBytes(len(data) + memorylog.EntryOverheadBytes)
 	r.queueAcknowledgements(r.leadership.lastIndex, acknowledgements)
 	r.ScheduleFlush()
 	r.activate() // A probe sends the commit index if no entry follows.

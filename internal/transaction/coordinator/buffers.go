@@ -25,6 +25,7 @@ type transactionBuffers struct {
 	// The handlers are bound to transaction once, because a method value allocates.
 	handlePrepareResult, handleRecordOutcome router.Handler
 	handleWaiting, stageCommit               func()
+	markLogExhausted                         func()
 
 	batchStep    step
 	steps        [1]*step
@@ -49,7 +50,7 @@ func (c *Coordinator) allocateTransaction() *transaction {
 	t := &b.transaction
 	if b.handleWaiting == nil {
 		b.handlePrepareResult, b.handleRecordOutcome, b.handleWaiting = t.handlePrepareResult, t.handleRecordOutcome, t.handleWaiting
-		b.stageCommit = t.stageCommit
+		b.stageCommit, b.markLogExhausted = t.stageCommit, t.markLogExhausted
 	}
 	*t = transaction{
 		Coordinator: c, buffers: b, steps: b.steps[:0], calls: router.MakeCallSet(b.calls[:0]),

@@ -93,7 +93,7 @@ func (t *transaction) commitReadOnly() {
 		t.abort(newUnavailableError(t.router, t.recordGroup))
 		return
 	}
-	if !t.checkOutcomeSpace() {
+	if !t.checkOutcomeSpace() || !t.checkRecordLogSpace() {
 		return
 	}
 	timestamp := t.getReadTimestamp()
@@ -113,7 +113,7 @@ func (t *transaction) listUnsentKeys() {
 
 // checkCommitSpace aborts and returns false if a group lacks the space for t.written or for the outcome.
 func (t *transaction) checkCommitSpace() bool {
-	return t.checkDiskSpace(t.written) && t.checkOutcomeSpace() && t.checkLogSpace(t.written)
+	return t.checkDiskSpace(t.written) && t.checkOutcomeSpace() && t.checkLogSpace(t.written) && t.checkRecordLogSpace()
 }
 
 func (t *transaction) stageCommit() {

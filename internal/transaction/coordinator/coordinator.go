@@ -44,7 +44,9 @@ type Coordinator struct {
 	idHorizon           hlc.Timestamp
 	rejectedSteps       map[string][]rejectedStep
 	fullLogs            map[kv.GroupID]fullLog
-	timers              []timer
+	// logExhaustedUntil has the time until which each group is taken to accept no record.
+	logExhaustedUntil map[kv.GroupID]time.Duration
+	timers            []timer
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
 	conflictLimit conflictLimit
@@ -77,6 +79,7 @@ func New(context *eventloop.Context, callRouter *router.Router, resolver *recove
 	return &Coordinator{
 		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, memoryBudget: memoryBudget,
 		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{}, fullLogs: map[kv.GroupID]fullLog{},
+		logExhaustedUntil: map[kv.GroupID]time.Duration{},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 // fullLogLifetime is how long the coordinator repeats a wire.PrepareLogFull by itself.
@@ -41,4 +42,19 @@ func (t *transaction) checkLogSpace(keyIndexes []int) bool {
 		delete(t.fullLogs, group)
 	}
 	return true
+}
+
+// markLogExhausted follows each wire.Waiting for a Decide, which is repeated until the transaction's deadline.
+func (t *transaction) markLogExhausted() {
+	t.logExhaustedUntil[t.decide.call.Group] = t.context.Now + 2*router.ResendInterval
+}
+
+// checkRecordLogSpace aborts and returns false if the commit could only wait for its deadline.
+func (t *transaction) checkRecordLogSpace() bool {
+	if t.context.Now >= t.logExhaustedUntil[t.recordGroup] {
+		return true
+	}
+	t.abort(parakvv1.NewError(reasonUnavailable,
+		"group %d cannot store an outcome in two zones, because one of its nodes has a corrupt store and another is down or behind; start or decommission the latter", t.recordGroup))
+	return false
 }

@@ -23,7 +23,7 @@ func (c *Coordinator) serveGetOutcome(request *parakvv1.GetOutcomeRequest, deadl
 	c.router.Call(group, &wire.Recover{ID: meta.ID, RecordKey: meta.RecordKey, Urgent: true}, deadline, func(response wire.Message) {
 		outcome, hasResponse := response.(*wire.Outcome)
 		switch {
-		case !hasResponse || outcome.IsUndecidable:
+		case !hasResponse || outcome.IsUndecidable || (outcome.Status == wire.StatusUnknown && c.context.Now >= deadline):
 			respond.fail(parakvv1.NewError(reasonUnavailable, "transaction %v is undecided: a group that it wrote to did not respond", meta.ID))
 		case outcome.Status == wire.StatusUnknown:
 			c.runAfter(outcomeRetryInterval, func() { c.serveGetOutcome(request, deadline, respond) })

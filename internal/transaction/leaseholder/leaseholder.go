@@ -30,6 +30,8 @@ type Replica interface {
 	FindLockLimit() (maxBytes int, node kv.NodeID)
 	// FindVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.
 	FindVoterThatBlocksWrites() kv.NodeID
+	// IsLogExhausted reports whether that voter blocks writes, and the entries since then have reached their limit.
+	IsLogExhausted() bool
 	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.
 	ScheduleFlush()
 	// IsConfinedTo reports whether every replica, now and in the log, is on one of nodes.

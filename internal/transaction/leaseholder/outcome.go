@@ -47,11 +47,22 @@ func (l *Leaseholder) handleResolve(resolve *wire.Resolve, caller eventloop.Call
 		return
 	}
 	l.prefetchResolutions(resolve.Commands)
+	omittedCount := 0
 	for index := range resolve.Commands {
-		l.resolve(&resolve.Commands[index])
+		// Only a commit needs a confirmation through consensus, after which its record is deleted.
+		if added := &resolve.Commands[index]; !added.IsCommit() && l.mustOmitCommand(added.ID) {
+			l.releaseReservations(added.ID)
+			omittedCount++
+		} else {
+			l.resolve(added)
+		}
 	}
 	if l.frozenSpans.CountSpans() > 0 {
 		l.holdRequest(resolve, caller) // The handover state may have more of its locks.
+		return
+	}
+	if omittedCount > 0 && omittedCount == len(resolve.Commands) {
+		l.Context.Respond(caller, &wire.Done{})
 		return
 	}
 	l.next.responses = append(l.next.responses, response{caller: caller, message: &wire.Done{}})
@@ -62,6 +73,10 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		return
 	}
 	l.Context.Clock.Observe(decide.CommitTimestamp)
+	if l.mustOmitCommand(decide.ID) {
+		l.decideWithoutCommand(decide, caller)
+		return
+	}
 	p := l.getOrCreateParticipant(&command.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
 	if decide.Record != nil && (l.isClosed(p, l.Context.Clock.Now()) || l.lacksSpaceForRecord(p, decide.Record)) {
 		// The record may not be created. An abort leaves an existing commit as it is.
@@ -119,6 +134,12 @@ func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 		l.Context.Respond(caller, result)
 		return
 	}
+	if l.mustOmitCommand(query.ID) {
+		if l.isDurablyClosed(query.ID) {
+			l.Context.Respond(caller, &wire.QueryResult{})
+		}
+		return // Otherwise the recovery ends without an outcome, and is repeated.
+	}
 	l.Context.Metrics.Count(metrics.WriteFenced)
 	l.addClosingCommand(query.ID, &command.Fence{ID: query.ID})
 	l.respondAfterApply(response{caller: caller, request: query})
@@ -155,7 +176,7 @@ func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Call
 			return
 		}
 	}
-	if inspect.IsReadOnly {
+	if inspect.IsReadOnly || l.mustOmitCommand(inspect.ID) {
 		l.Context.Respond(caller, l.inspectWithoutFence(inspect))
 		return
 	}
@@ -233,15 +254,19 @@ func (l *Leaseholder) isPastOutcomeRetention(id kv.TransactionID) bool {
 	return threshold.Sub(id.Deadline) > retention && l.Context.Liveness.GetClockStep().DiscountTime(threshold, retention).Sub(id.Deadline) > retention
 }
 
-// inspectWithoutFence reports on a transaction that has no record. The outcome
-// is final only if no record can appear: a replicated resolution marker or threshold
-// excludes one, and so does a lease past the deadline if nothing of the
-// transaction is proposed, because every successor starts above that lease.
+// inspectWithoutFence reports on a transaction that has no record. The outcome is final only if no record can appear.
 func (l *Leaseholder) inspectWithoutFence(inspect *wire.Inspect) *wire.Outcome {
-	id, now := inspect.ID, l.Context.Clock.Now()
-	isPastDeadline := now > id.Deadline && l.replica.HasLease(now) && l.findParticipant(id) == nil
-	if isPastDeadline || l.state.HasResolutionMarker(id) || l.state.GetThreshold() > id.Deadline {
-		return l.readStoredOutcome(id, inspect.RecordKey)
+	if l.isDurablyClosed(inspect.ID) {
+		return l.readStoredOutcome(inspect.ID, inspect.RecordKey)
 	}
 	return &wire.Outcome{Status: wire.StatusUnknown}
+}
+
+// isDurablyClosed reports whether no leaseholder can add a lock or a record of the transaction. A replicated
+// resolution marker or threshold excludes that, and so does a lease past the deadline if nothing of the
+// transaction is proposed, because every successor starts above that lease.
+func (l *Leaseholder) isDurablyClosed(id kv.TransactionID) bool {
+	now := l.Context.Clock.Now()
+	isPastDeadline := now > id.Deadline && l.replica.HasLease(now) && l.findParticipant(id) == nil
+	return isPastDeadline || l.state.HasResolutionMarker(id) || l.state.GetThreshold() > id.Deadline
 }

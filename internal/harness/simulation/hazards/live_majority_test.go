@@ -108,9 +108,5 @@ func TestFullLogOnlyReplicaRetainsNoFurtherEntries(t *testing.T) {
 	for range commitCount {
 		s.beginTransaction(s.coordinator, bob).submitCommit().awaitResponse()
 	}
-	var violation error
-	if entryCount := s.inspectReplica(bob, logOnlyHost).LastIndex - fullIndex; entryCount >= commitCount {
-		violation = fmt.Errorf("commit_count=%d commits without writes added entry_count=%d entries that the stopped voter lacks", commitCount, entryCount)
-	}
-	testcheck.ExpectFailure(t, "A node with a damaged table keeps growing beside a stopped node", violation)
+	requireBelow(s, "entry_count", s.inspectReplica(bob, logOnlyHost).LastIndex-fullIndex, commitCount)
 }
