@@ -22,6 +22,8 @@ const (
 	// renewalDelay is how long a node must run after a pause before it asks for a promise.
 	// It is shorter than heartbeatInterval, so the next heartbeat asks.
 	renewalDelay = heartbeatInterval / 2
+	// Above maxLeaseRoundTrip, each promise expires before the next one arrives.
+	maxLeaseRoundTrip = leaseDuration - heartbeatInterval
 )
 
 // peerLag is the latest LagReport of a peer. Only the atomic fields are safe for any goroutine.
@@ -215,12 +217,16 @@ func (t *Tracker) listLagReports(isNeighbor bool) (reports []*wire.LagReport) {
 
 // measureLinkLag returns the part of the round-trip time to every other zone that
 // distance does not explain. The distance is what the neighbors measure, or without
-// any, the lowest time of this run.
+// any, the lowest time of this run. It explains no part of a time above maxLeaseRoundTrip.
 func (t *Tracker) measureLinkLag(now time.Duration) time.Duration {
 	var lags []time.Duration
 	neighborReports := t.listLagReports(true)
 	for _, link := range t.lag.links {
 		if now-link.measuredAt >= lagReportLifetime {
+			continue
+		}
+		if link.Duration > maxLeaseRoundTrip {
+			lags = append(lags, link.Duration)
 			continue
 		}
 		var distances []time.Duration

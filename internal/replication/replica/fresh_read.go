@@ -20,6 +20,8 @@ type leaseQueries struct {
 	// sequence is that of the latest query, which was sent at sentAt.
 	sequence uint64
 	sentAt   time.Duration
+	// confirmedSequence is that of the latest query that a quorum has confirmed.
+	confirmedSequence uint64
 	// reads is in the order of arrival.
 	reads []unconfirmedRead
 }
@@ -76,8 +78,24 @@ func (r *Replica) handleLeaseConfirmation(from kv.NodeID, confirmation *wire.Lea
 		f.confirmedSequence = max(f.confirmedSequence, confirmation.Sequence)
 	}
 	if r.hasQuorum(func(f *follower) bool { return f.confirmedSequence >= confirmation.Sequence }) {
-		r.leadership.queries.releaseReads(func(read *unconfirmedRead) bool { return read.sequence <= confirmation.Sequence }, r.host.config.OnReadConfirmed)
+		r.leadership.queries.confirmedSequence = max(r.leadership.queries.confirmedSequence, confirmation.Sequence)
+		r.releaseConfirmedReads()
 	}
+}
+
+// releaseConfirmedReads waits for a valid lease, because a redirected read would need another confirmation.
+func (r *Replica) releaseConfirmedReads() {
+	if q := &r.leadership.queries; len(q.reads) > 0 && r.isServing() {
+		q.releaseReads(func(read *unconfirmedRead) bool { return read.sequence <= q.confirmedSequence }, r.host.config.OnReadConfirmed)
+	}
+}
+
+// mayRenewalBeInTransit reports whether a quorum's promises were valid one round trip ago. On a
+// slow link, the lease lapses several times during each query.
+func (r *Replica) mayRenewalBeInTransit() bool {
+	return r.leadership.transferDeadline == 0 && r.hasQuorum(func(f *follower) bool {
+		return r.isSupportedBy(f, r.context.Now-r.context.Liveness.GetLeastRoundTrip(f.id.Node()), 0)
+	})
 }
 
 // releaseReads removes the oldest reads for as long as isDue holds, and passes them to handle.
@@ -92,7 +110,10 @@ func (q *leaseQueries) releaseReads(isDue func(*unconfirmedRead) bool, handle fu
 // tickFreshReads replaces a query that may be lost, and reports whether any read still waits.
 func (r *Replica) tickFreshReads() bool {
 	q, now := &r.leadership.queries, r.context.Now
-	q.releaseReads(func(read *unconfirmedRead) bool { return now-read.arrivedAt >= maxFreshReadWait || !r.isServing() }, r.redirectRequest)
+	r.releaseConfirmedReads()
+	q.releaseReads(func(read *unconfirmedRead) bool {
+		return now-read.arrivedAt >= maxFreshReadWait || !r.mayRenewalBeInTransit()
+	}, r.redirectRequest)
 	if len(q.reads) > 0 && now-q.sentAt >= probeInterval {
 		r.sendLeaseQuery()
 	}
