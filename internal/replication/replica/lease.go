@@ -65,6 +65,7 @@ type follower struct {
 	// completeIndex is the highest index that it has acknowledged without row gaps.
 	completeIndex uint64
 	snapshot      *snapshotSender
+	stateBackoff  stateBackoff
 	catchUp       *logCatchUp
 	syncWindow    syncWindow
 }

@@ -21,7 +21,16 @@ const (
 	streamProbeInterval = 250 * time.Millisecond
 	// senderTimeout is how long the receiver may send no request.
 	senderTimeout = 5 * time.Second
+	// maxStateBackoff is the longest wait after a follower has refused a state.
+	maxStateBackoff = 2 * time.Second
 )
+
+// stateBackoff spaces the states that a follower refuses, each of which the leader has to capture and encode.
+type stateBackoff struct{ endsAt, nextDelay time.Duration }
+
+func (b *stateBackoff) observeRefusal(now time.Duration) {
+	b.endsAt, b.nextDelay = now+b.nextDelay, min(max(2*b.nextDelay, streamProbeInterval), maxStateBackoff)
+}
 
 // snapshotSender responds to the requests of one stream. A leader offers its state to a
 // follower whose entries were dropped. Any replica that has the rows provides them.
@@ -60,7 +69,11 @@ func (r *Replica) queueSnapshot(to kv.ReplicaID) {
 	if r.leadership == nil || r.isLogOnly() {
 		return
 	}
-	if f := r.findFollower(to); f != nil && f.snapshot == nil {
+	switch f := r.findFollower(to); {
+	case f == nil || f.snapshot != nil:
+	case r.context.Now < f.stateBackoff.endsAt:
+		r.replayAndGetRaft().ReportSnapshot(uint64(to), raft.SnapshotFailure) // The next probe asks again.
+	default:
 		f.snapshot = &snapshotSender{replica: r, follower: f}
 		r.host.snapshots.queued = append(r.host.snapshots.queued, f.snapshot)
 		r.host.startSnapshots()
@@ -168,8 +181,12 @@ func (r *Replica) handleSnapshotRequest(request *wire.SnapshotRequest) {
 	switch isNext := request.Index == s.chunk.Index+1; {
 	case request.TargetBytes == 0 && isNext && isLast && s.follower != nil:
 		r.context.Metrics.Count(metrics.SnapshotSent)
+		s.follower.stateBackoff = stateBackoff{}
 		s.endStream(raft.SnapshotFinish)
 	case request.TargetBytes == 0:
+		if s.follower != nil {
+			s.follower.stateBackoff.observeRefusal(r.context.Now)
+		}
 		s.endStream(raft.SnapshotFailure)
 	case isNext && !isLast && !s.isReading:
 		s.chunk.Index, s.chunk.Attempt = request.Index, request.Attempt

@@ -204,6 +204,24 @@ func TestDeleteCommitsOnCriticalDisks(t *testing.T) {
 	testcheck.ExpectFailure(t, "Deletes are refused on critical disks", violation)
 }
 
+func TestLeaderBacksOffFromAStateThatItsFollowerRefuses(t *testing.T) {
+	s := startScript(t)
+	_, exhausted, other := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(5<<20, exhausted)
+	s.beginTransaction(s.coordinator, bob).submitWrites(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	s.runFor(quietPeriod)
+	crashHosts(other)
+	states := s.recordMessages(messages{key: bob, class: func(body wire.Message) bool {
+		return matchChunkType(wire.ChunkState)(body) && body.(*wire.SnapshotChunk).Index == 1
+	}})
+	states.awaitMessage()
+	s.runFor(20 * time.Second)
+	requireBelow(s, "state_count", states.countMessages(), 20)
+
+	s.setFreeDiskBytes(0, exhausted)
+	s.awaitLockCount(bob, 0)
+}
+
 func TestExhaustedVoterInstallsNoStateThatWouldFillItsDisk(t *testing.T) {
 	const freeBytes = 5 << 20
 	s := startScript(t)
