@@ -39,8 +39,7 @@ If the lagging voter gets a snapshot, and the leader's disk is lost while the ro
 ## The entries outgrew their limit
 
 The abort of each refused write was retained too. A coordinator repeats the refusal by itself for 5 s, while the lagging voter stays unreachable and listed.
-`TestRepeatedRefusalsAddNothingToAFullLogOnlyReplica` fails without that. The writes in flight at each expiry, commits without writes and outcome queries still add entries, without a bound.
-`TestFullLogOnlyReplicaRetainsNoFurtherEntries` is the expected failure. A hard limit was rejected by reasoning: without an abort or a fence, a transaction is undecidable and locks keys in healthy groups.
+`TestRepeatedRefusalsAddNothingToAFullLogOnlyReplica` fails without that. The writes in flight at each expiry, commits without writes and outcome queries have [a second limit](full-log-only-replica-keeps-growing.md).
 
 ## Open: writes stop at the limit
 
