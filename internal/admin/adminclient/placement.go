@@ -27,13 +27,14 @@ const (
 // cluster's other nodes, so it outlives those that it started with. It belongs to
 // one goroutine.
 type Placement struct {
-	pool      *Pool
-	addresses []string
+	pool *Pool
+	// endpoints are the initial addresses, which may be load balancers.
+	endpoints, addresses []string
 }
 
 // NewPlacement returns a client that starts with the nodes at addresses.
 func (p *Pool) NewPlacement(addresses []string) *Placement {
-	return &Placement{pool: p, addresses: slices.Clone(addresses)}
+	return &Placement{pool: p, endpoints: slices.Clone(addresses), addresses: slices.Clone(addresses)}
 }
 
 // call runs send on one node after another, until one gives a definite response.
@@ -65,8 +66,8 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 			return errors.New(failure.Message())
 		case time.Now().After(deadline):
 			return fmt.Errorf("no response within timeout=%v; the node at %s reports: %s", contactTimeout, p.addresses[0], failure.Message())
-		case failure.Code() == codes.DeadlineExceeded:
-			p.pool.SelectBackend(ctx, p.addresses)
+		case p.pool.ReplaceFailedBackend(ctx, p.addresses[0], p.endpoints):
+			continue
 		}
 		if p.addresses = append(p.addresses[1:], p.addresses[0]); attemptCount%len(p.addresses) == 0 {
 			time.Sleep(layoutPollInterval)

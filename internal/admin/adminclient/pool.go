@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,7 +114,9 @@ func (p *Pool) storeConnection(address string, connection *grpc.ClientConn) {
 		p.connections = map[string]*grpc.ClientConn{}
 	}
 	p.connections[address] = connection
-	p.openConnections = append(p.openConnections, connection)
+	if !slices.Contains(p.openConnections, connection) {
+		p.openConnections = append(p.openConnections, connection)
+	}
 }
 
 func (p *Pool) getTLSConfig() *tls.Config {

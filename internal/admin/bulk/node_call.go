@@ -34,7 +34,9 @@ func (c *Cluster) callAnyNodeWithin(ctx context.Context, attemptTimeout time.Dur
 			!rejections.RecordIfMinority(address, err, len(addresses)) {
 			return convertStatus(err)
 		}
-		c.demoteAddress(address)
+		if !c.Pool.ReplaceFailedBackend(ctx, address, c.Client.Endpoints) {
+			c.demoteAddress(address)
+		}
 		if timers.SleepFor(ctx, retryInterval) != nil {
 			return fmt.Errorf("%w: address=%s: %s", client.ErrUnavailable, address, status.Convert(err).Message())
 		}
