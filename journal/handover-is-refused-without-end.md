@@ -31,4 +31,5 @@ The simulation now also requires equal directories on all nodes after healing. I
 
 ## Cost
 
-None. The fix does not repair a directory that has already diverged.
+None. The fix does not repair a directory that has already diverged: the groups would have to report their spans, which no peer message carries.
+`TestRangeThatTheDirectoryRoutesToItsFormerGroupIsServed` is the expected failure.

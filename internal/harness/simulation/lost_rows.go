@@ -1,6 +1,9 @@
 package simulation
 
-import "github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
 
 // LoseRows crashes the node and marks its store as the server does after damage to
 // a table that it cannot repair.
@@ -11,4 +14,13 @@ func (h *Host) LoseRows() {
 	if err := mvcc.MarkRowsLost(mvcc.Options{Directory: storeDirectory, FS: h.disk.store}); err != nil {
 		h.cluster.recordFailure("mark the rows of %v as lost: %w", h, err)
 	}
+}
+
+// ClearRows durably deletes the rows of span from the running node's store, without a mark.
+func (h *Host) ClearRows(span kv.Span) {
+	session := h.process.store.NewSession()
+	defer session.Close()
+	session.ClearSpans([]kv.Span{span})
+	session.Commit()
+	h.FlushStore()
 }

@@ -1,0 +1,63 @@
+package hazards
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// detectionPeriod is the time that a cluster gets to find the damage of an earlier build.
+const detectionPeriod = 20 * time.Second
+
+// checkSavings returns an error unless a read finds the row of openSavings.
+func (s *script) checkSavings() error {
+	s.Helper()
+	if response := s.submitGet(bobSavings).awaitResponse(); formatRows(response.GetGet().GetRows()) != "bob/savings=0" {
+		return fmt.Errorf("response=%v, expected bob/savings=0", response)
+	}
+	return nil
+}
+
+// ClearRows leaves the state of a copy that skipped rows: intact tables without them.
+func TestReplicaThatWasCopiedWithoutARowServesIt(t *testing.T) {
+	s := startScript(t).openSavings()
+	_, incomplete, _ := s.getInitialMembers(bob)
+	incomplete.ClearRows(kv.Span{Start: []byte(bobSavings), End: []byte(carol)})
+	s.runFor(detectionPeriod)
+	s.transferLease(bob, incomplete)
+	testcheck.ExpectFailure(t, "A replica that an earlier build copied can lack rows", s.checkSavings())
+
+	// The documented repair empties the node.
+	incomplete.Wipe()
+	s.healFaults()
+	s.requireSuccess(s.checkSavings())
+}
+
+// The edit leaves the state that followed a join with amended routes: the handover has ended, and its range has the source's route.
+func TestRangeThatTheDirectoryRoutesToItsFormerGroupIsServed(t *testing.T) {
+	s := startScript(t).openSavings()
+	reports := s.holdMessages(messages{class: matchKinds(wire.KindHandoverReport)})
+	s.requestHandover(bobSavings, s.findGroup(carol))
+	reports.awaitMessage()
+	accepted := s.cluster.GetLatestDirectory().Handovers[0]
+	s.editDirectory(func(next *directory.Directory) error {
+		next.Handovers = nil
+		return nil
+	})
+	reports.releaseMessages()
+	s.runFor(detectionPeriod)
+	testcheck.ExpectFailure(t, "A directory from an earlier build can route a range to its former group", s.checkSavings())
+
+	// The script's final comparison needs correct routes.
+	s.editDirectory(func(next *directory.Directory) error {
+		next.Handovers = append(slices.Clip(next.Handovers), accepted)
+		next.FinishHandover(accepted.Source, accepted.ID, true)
+		return nil
+	})
+}
