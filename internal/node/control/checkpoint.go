@@ -88,7 +88,7 @@ func (c *Checkpointer) StartIfDue() {
 	isDue := growthBytes >= c.dueBytes || growthBytes >= c.dueBytes/2 && c.loop.Store.IsFlushImminent()
 	isLogFull := isDue && (growthBytes >= replayLogFactor*c.dueBytes || !c.config.IsReplaying())
 	isRequested := len(c.requests) > 0 && c.loop.Now >= c.requestsDueAt
-	if c.isRunning || !isLogFull && !isRequested {
+	if c.isRunning || !isLogFull && !isRequested || c.loop.Store.IsFreeingMetadata() {
 		return
 	} else if isLogFull {
 		c.logFilledAt = c.loop.Now

@@ -14,11 +14,15 @@ import (
 
 const (
 	diskCheckInterval = 200 * time.Millisecond
+	// refreshInterval separates the checkpoints that only update diskSpace.rewrittenBytes.
+	refreshInterval = time.Second
 	// logWorkingSpaceBytes covers the segments that the log writes in full ahead of
 	// their use, whose size does not depend on the store's write buffer.
 	logWorkingSpaceBytes = 2 * raftlog.DefaultSegmentBytes
 	// maxCopyCount is how often the store may write an unflushed byte: as a lock in a checkpoint, and as a row.
 	maxCopyCount = 2
+	// appendSpaceFactor adds the log, to which a checkpoint appends an unapplied entry again.
+	appendSpaceFactor = maxCopyCount + 2
 	// minCheckpointBytes keeps a node whose disk stays full from writing one checkpoint after another.
 	minCheckpointBytes = 256 << 10
 	// maxMarginBytes covers the deletes that arrive until the leaseholders know of a critical disk.
@@ -38,7 +42,7 @@ type DiskMonitor struct {
 	readDiskUsage               func() (vfs.DiskUsage, error)
 	freeBytes                   atomic.Uint64
 	isChecking, isCheckpointing bool
-	nextCheckAt                 time.Duration
+	nextCheckAt, nextRefreshAt  time.Duration
 	// maxUnflushedBytes in the log start a check before nextCheckAt.
 	maxUnflushedBytes uint64
 	// spacePressure and maxGroupLockBytes are the results of the latest check.
@@ -52,6 +56,8 @@ type diskSpace struct {
 	freeBytes, reservedBytes uint64
 	// unflushedBytes are accepted, but not yet in the store's tables.
 	unflushedBytes uint64
+	// rewrittenBytes are in the tables, and replacing the checkpoints may write them again.
+	rewrittenBytes uint64
 	// growthBytes are stored beyond the storedBaseline. They are deletions and outcomes, which expire.
 	growthBytes uint64
 }
@@ -98,6 +104,7 @@ func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 			freeBytes:      usage.AvailBytes,
 			reservedBytes:  computeReservedBytes(m.loop.Store.GetWorkingSpaceBytes(), usage.TotalBytes),
 			unflushedBytes: max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes()),
+			rewrittenBytes: m.registry.DiskBudget.CountRewrittenBytes(),
 		})
 	})
 }
@@ -120,17 +127,17 @@ func computeReservedBytes(storeWorkingSpaceBytes, totalBytes uint64) uint64 {
 }
 
 // computePressure reports a backlog to keep half of the reserve free for merges. That postpones only
-// large writes, so the disk is also full once a flush would leave just an eighth. A full disk
+// large writes, so the disk is also full once a flush would leave just an eighth, or if held locks alone keep the backlog. A full disk
 // has space again only at a quarter above the reserve, so that the state does not change with every flush.
 func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure) {
-	minFreeBytes := max(s.reservedBytes, s.reservedBytes/8+s.unflushedBytes)
+	minFreeBytes := max(s.reservedBytes, s.reservedBytes/8+s.unflushedBytes, s.reservedBytes/2+s.rewrittenBytes)
 	if wasFull {
 		minFreeBytes += s.reservedBytes / 4
 	}
 	if s.freeBytes < minFreeBytes {
 		pressure |= wire.PressureDiskFull
 	}
-	if s.freeBytes <= s.reservedBytes/2+maxCopyCount*s.unflushedBytes {
+	if s.freeBytes <= s.reservedBytes/2+s.countPendingBytes() || s.computeMaxAppendedBytes() == 0 {
 		pressure |= wire.PressureBacklog
 	}
 	// Deletes may use half of the space above the margin and other commits a quarter, whatever has filled the rest of the disk.
@@ -146,6 +153,17 @@ func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure)
 	}
 }
 
+// countPendingBytes returns what the store may write without another entry.
+func (s diskSpace) countPendingBytes() uint64 {
+	return maxCopyCount*s.unflushedBytes + s.rewrittenBytes
+}
+
+// computeMaxAppendedBytes returns the size of the entries that the node may append until its next check. Unflushed
+// locks count once more, because their checkpoint adds them to rewrittenBytes twice.
+func (s diskSpace) computeMaxAppendedBytes() uint64 {
+	return (s.freeBytes - min(s.freeBytes, s.countPendingBytes()+s.unflushedBytes)) / appendSpaceFactor
+}
+
 func (s diskSpace) getMarginBytes() uint64 { return min(s.reservedBytes/16, maxMarginBytes) }
 
 func (s diskSpace) computeMaxGroupLockBytes(groupCount int) uint32 {
@@ -158,6 +176,7 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	wasFull := m.spacePressure.IsDiskFull()
 	m.spacePressure, m.maxGroupLockBytes = space.computePressure(wasFull), space.computeMaxGroupLockBytes(m.registry.CountReplicas())
 	m.freeBytes.Store(space.freeBytes)
+	m.registry.DiskBudget.SetAppendLimit(space.computeMaxAppendedBytes())
 	m.publishPressure()
 	m.loop.Store.ReportFreeBytes(space.freeBytes)
 	m.loop.Store.SetSpaceUrgent(m.spacePressure != wire.PressureNone)
@@ -175,8 +194,17 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	} else if m.spacePressure.ShouldSuspendAppends() {
 		needsFlush = true
 	}
-	if needsFlush && !m.isCheckpointing {
+	if !m.isCheckpointing && (needsFlush || m.shouldRefreshCheckpoints(space)) {
 		m.isCheckpointing = true
 		checkpointer.RequestCheckpoint(0, func() { m.isCheckpointing = false })
 	}
+}
+
+// shouldRefreshCheckpoints reports that the checkpoints add to the pressure with locks that may have been released. An abort adds too little to the log to start one.
+func (m *DiskMonitor) shouldRefreshCheckpoints(space diskSpace) bool {
+	if m.spacePressure == wire.PressureNone || space.rewrittenBytes < m.maxUnflushedBytes || m.loop.Now < m.nextRefreshAt {
+		return false
+	}
+	m.nextRefreshAt = m.loop.Now + refreshInterval
+	return m.registry.DiskBudget.TakeChangeFlag()
 }

@@ -34,7 +34,7 @@ func (p *pendingCheckpoint) storeUnlessSuperseded(session *mvcc.Session, encoded
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.isSuperseded {
-		session.PutMetadata(makeCheckpointKey(p.replica.group), encoded)
+		p.replica.putCheckpoint(session, encoded)
 		session.Commit()
 	}
 }

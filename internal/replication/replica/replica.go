@@ -220,7 +220,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 			return
 		}
 	case raftpb.MsgApp:
-		if r.detectContradiction(message) {
+		if r.detectContradiction(message) || !r.admitAppend(message) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -296,6 +296,7 @@ func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) 
 			panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
 		}
 	}
+	r.getDiskBudget().recordAppend(len(data))
 	r.leadership.lastIndex++
 	r.countExcessLogBytes(len(data) + memorylog.EntryOverheadBytes)
 	r.queueAcknowledgements(r.leadership.lastIndex, acknowledgements)

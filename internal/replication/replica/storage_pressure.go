@@ -21,9 +21,12 @@ func (r *Replica) getStoragePressure(id kv.ReplicaID) wire.StoragePressure {
 
 // FindStoragePressure implements leaseholder.Replica.
 func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.NodeID) {
+	if r.getDiskBudget().isAppendLimitReached() {
+		highest, node = wire.PressureBacklog, r.id.Node()
+	}
 	hasPressure := func(f *follower) bool { return r.getStoragePressure(f.id) != wire.PressureNone }
 	if r.getStoragePressure(r.id) == wire.PressureNone && !slices.ContainsFunc(r.leadership.followers, hasPressure) {
-		return wire.PressureNone, 0
+		return highest, node
 	}
 	r.updateSuspensions()
 	hasSpace := r.hasSpaceForPuts()
@@ -141,7 +144,8 @@ func (r *Replica) lacksSpaceForState() bool {
 
 // exceedsFreeSpace reports that the held locks of a state with stateBytes could fill the disk, which would end the node.
 func (r *Replica) exceedsFreeSpace(stateBytes int) bool {
-	return stateBytes > maxCatchUpWindowBytes && !r.host.config.Store.HasSpaceForCheckpoint(stateBytes)
+	otherBytes, _ := r.getDiskBudget().measureCheckpoints(func(group kv.GroupID) bool { return group != r.group })
+	return stateBytes > maxCatchUpWindowBytes && !r.host.config.Store.HasSpaceForCheckpoint(stateBytes, otherBytes)
 }
 
 // lacksSpaceForRows reports that the replica must keep its row gaps for now.

@@ -48,13 +48,24 @@ func (s *Store) CountBufferedBytes() uint64 {
 
 // ReportFreeBytes takes a periodic measurement of the disk.
 func (s *Store) ReportFreeBytes(freeBytes uint64) {
+	s.reportedFreeBytes.Store(freeBytes)
 	s.maxFlushedBytes.Store(max(s.counters.flushedBytes.Load()+freeBytes, 1))
 }
 
-// HasSpaceForCheckpoint reports whether metadata of byteCount fits the disk beside all earlier writes. It only loads atomics.
-func (s *Store) HasSpaceForCheckpoint(byteCount int) bool {
+// HasSpaceForCheckpoint reports whether metadata of byteCount fits the disk beside reservedBytes and all earlier writes. It only loads atomics.
+func (s *Store) HasSpaceForCheckpoint(byteCount int, reservedBytes uint64) bool {
 	maxBytes := s.maxFlushedBytes.Load()
-	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+checkpointCopyCount*uint64(byteCount)+minMergeFreeBytes <= maxBytes
+	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+checkpointCopyCount*uint64(byteCount)+reservedBytes+minMergeFreeBytes <= maxBytes
+}
+
+// IsFreeingMetadata reports that merges are removing replaced metadata, which more checkpoints
+// could add faster until the disk is full. It does not block.
+func (s *Store) IsFreeingMetadata() bool {
+	return s.merger.isRunning.Load() && s.hasExcessMetadata(s.getLayout())
+}
+
+func (s *Store) hasExcessMetadata(l *tableLayout) bool {
+	return s.isSpaceUrgent.Load() && uint64(l.partitions[metadataPartition].overlapBytes) > s.reportedFreeBytes.Load()/freeBytesPerTableByte
 }
 
 // HasUnflushedClears reports whether a flush would let merges free the rows that ClearSpans has removed.
