@@ -266,14 +266,16 @@ func (r *Replica) tickRemoval() bool {
 	return true
 }
 
-// handleMembershipQuery confirms a removal once every listed voter knows of it.
+// handleMembershipQuery confirms a removal once a quorum and every listed voter know of it.
 // One that does not would need the removed replica's vote to replace this leader.
 func (r *Replica) handleMembershipQuery(query *wire.MembershipQuery) {
 	r.unlistedPeer = query.Replica
+	hasMembershipCommit := func(f *follower) bool { return f.commitIndex >= r.leadership.membershipIndex }
 	lacksMembershipCommit := func(f *follower) bool {
-		return f.commitIndex < r.leadership.membershipIndex && r.membership.hasVote(f.id) && slices.Contains(r.context.Directory.Groups[r.group].Replicas, f.id)
+		return !hasMembershipCommit(f) && r.membership.hasVote(f.id) && slices.Contains(r.context.Directory.Groups[r.group].Replicas, f.id)
 	}
-	if r.leadership != nil && r.appliedIndex >= query.AppliedIndex && !r.membership.contains(query.Replica) && !slices.ContainsFunc(r.leadership.followers, lacksMembershipCommit) {
+	if r.leadership != nil && r.appliedIndex >= query.AppliedIndex && !r.membership.contains(query.Replica) &&
+		r.hasQuorum(hasMembershipCommit) && !slices.ContainsFunc(r.leadership.followers, lacksMembershipCommit) {
 		r.send(query.Replica, &wire.Eviction{Replica: query.Replica})
 	}
 }
