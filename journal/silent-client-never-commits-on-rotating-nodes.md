@@ -14,5 +14,4 @@ The Go client passes the latest priority instead of the first. For programs that
 **Tests.** `TestSilentClientCommitsItsRetryOnAnotherNode`, `TestLockDeferralOutlastsAttemptsOnOtherNodesAndEndsInUse` and `TestRetryHasTheLatestReportedPriority` failed before.
 The finder's script passes no priority, and commits in its tenth attempt.
 
-**Cost.** Those retries do not pipeline their writes. A retry with neither the priority nor an earlier connection is indistinguishable from a new client, and still aborts.
-The last case of `TestSilentClientCommitsItsRetryOnAnotherNode` shows that as an expected failure.
+**Cost.** Those retries do not pipeline their writes. A retry with neither the priority nor an earlier connection needed [a later fix](silent-retry-on-new-connection-aborts.md).

@@ -1,13 +1,11 @@
 package server_test
 
 import (
-	"fmt"
-	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // runSilentAttempt returns the error of a commit that follows a write and a silence.
@@ -37,12 +35,23 @@ func TestSilentClientCommitsItsRetryOnAnotherNode(t *testing.T) {
 
 	t.Run("new connection without the priority", func(t *testing.T) {
 		// One commit proves nothing, because it may precede the node's detection of the silence.
-		var violation error
-		for attemptCount := 0; violation == nil && attemptCount < 5; attemptCount++ {
-			if failure := runSilentAttempt(t, connectSharedNode(t), key, 0); strings.Contains(failure.GetMessage(), "no heartbeat") {
-				violation = fmt.Errorf("the retry has error=%v", failure)
+		for range 5 {
+			if failure := runSilentAttempt(t, connectSharedNode(t), key, 0); failure != nil {
+				t.Fatalf("the retry has error=%v", failure)
 			}
 		}
-		testcheck.ExpectFailure(t, "A silent client's retry on a new connection aborts without its priority", violation)
+	})
+}
+
+func TestSilentClientCommitsItsTransactRetryOnANewConnection(t *testing.T) {
+	var pause sync.Mutex
+	getStream := func() stepExchanger {
+		stream := connectPausableNode(t, &pause).openRawTransact(t.Context())
+		return func(request *parakvv1.Request) error { return getError(runSteps(stream, request.GetStep())) }
+	}
+	requireCommitOfSilentRetry(t, makeLongBegin(), getStream, func(wait func()) {
+		pause.Lock()
+		defer pause.Unlock()
+		wait()
 	})
 }

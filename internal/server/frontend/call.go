@@ -63,6 +63,9 @@ func (b *Backend) executeRequest(ctx context.Context, submission *node.Submissio
 		return nil, err
 	}
 	if failure := response.GetError(); failure != nil {
+		if step := submission.Request.GetStep(); step != nil {
+			b.silentAborts.observeFailure(step.TransactionId, failure)
+		}
 		return nil, ConvertError(failure)
 	}
 	if coordinator.HasRows(response) {

@@ -93,6 +93,8 @@ type silenceRecord struct {
 	remainingNanoseconds atomic.Int64
 	mutex                sync.Mutex
 	updatedAt            time.Time
+	// hasBegun is set by the first transaction of the client.
+	hasBegun atomic.Bool
 }
 
 func (s *silenceRecord) recordSilence() {

@@ -214,8 +214,8 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 		}
 		acceptedCount++
 		request.stream, request.submission.Stream = r, r.id
-		request.submission.WasClientSilent = request.message.GetStep() != nil && r.wasClientSilent()
 		request.submission.Rejection = r.admitRequest(&request.message)
+		request.submission.WasClientSilent = request.message.GetStep() != nil && r.wasClientSilent()
 		r.activeRequestCount++
 		r.activeRequestBytes += request.submission.RequestBytes
 	}
@@ -236,6 +236,7 @@ func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error 
 	case len(r.transactions) > 0 && r.exceedsActiveLimits(1) && !node.ReleasesLocks(request):
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has too many unanswered requests: request_count=%d request_bytes=%d", r.activeRequestCount, r.activeRequestBytes)
 	case step.GetBegin() != nil:
+		r.backend.silentAborts.observeBegin(step.TransactionId, &r.silence)
 		if (step.Begin.SendsHeartbeats || r.connection != nil) && !r.isWatchingHeartbeats {
 			r.isWatchingHeartbeats = true
 			go r.watchHeartbeats()

@@ -19,11 +19,16 @@ type LockDeferrer interface {
 
 func (t *transaction) defersLocks(s *step) bool {
 	deferrer, isDeferrer := s.caller.(LockDeferrer)
-	return t.meta.Priority.NodeID() == silentClientNodeID || (isDeferrer && deferrer.DefersLocks())
+	return IsSilentClientPriority(uint64(t.meta.Priority)) || (isDeferrer && deferrer.DefersLocks())
 }
 
 // silentClientNodeID is the ID of no node. In a priority, it tells any coordinator that the client was silent in an earlier attempt.
 const silentClientNodeID = 0
+
+// IsSilentClientPriority reports whether priority is from an attempt whose client was silent.
+func IsSilentClientPriority(priority uint64) bool {
+	return priority != 0 && hlc.Timestamp(priority).NodeID() == silentClientNodeID
+}
 
 func (t *transaction) getRetryPriority() hlc.Timestamp {
 	if t.wasClientSilent {
