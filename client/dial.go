@@ -142,6 +142,7 @@ func (c *connection) openStream(ctx context.Context, config *Config, reply *para
 		}
 		c.roundTripMeter.addSample(time.Since(pingSentAt))
 	}
+	c.roundTripMeter.minimum = c.roundTripMeter.getEstimate()
 	return nil
 }
 

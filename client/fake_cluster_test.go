@@ -56,10 +56,10 @@ type fakeNode struct {
 	// With a backendCount, the node acts as a round-robin load balancer whose second backend refuses streams.
 	backendCount, callCount atomic.Int64
 	// describedNode, if set, responds to GetCluster instead, as behind a load balancer.
-	describedNode            atomic.Pointer[fakeNode]
-	incarnation, loadPercent atomic.Uint32
-	frameCount               atomic.Int64
-	streams                  sync.Map // *context.CancelFunc to nothing
+	describedNode                atomic.Pointer[fakeNode]
+	incarnation, loadPercent     atomic.Uint32
+	frameCount, delayNanoseconds atomic.Int64
+	streams                      sync.Map // *context.CancelFunc to nothing
 }
 
 func startFakeCluster(t testing.TB, zones ...string) *fakeCluster {
@@ -196,6 +196,7 @@ func (n *fakeNode) serveFrame(ctx context.Context, stream parakvv1.KeyValue_Mult
 		return err
 	}
 	n.frameCount.Add(1)
+	time.Sleep(time.Duration(n.delayNanoseconds.Load()))
 	reply := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load(), CoordinatorLoadPercent: n.loadPercent.Load()}
 	reply.ClusterId, reply.NodeId, reply.Incarnation, reply.NodeIsDraining = n.cluster.id, n.address.NodeId, n.incarnation.Load(), n.isDraining.Load()
 	for _, request := range frame.Requests {

@@ -11,6 +11,8 @@ type roundTripMeter struct {
 	// The connection's mutex guards the remaining fields.
 	pingSentAt     time.Time
 	previousSample time.Duration
+	// minimum is the fastest ping of the handshake or response. A later ping's sample may be too low.
+	minimum time.Duration
 }
 
 func (m *roundTripMeter) getEstimate() time.Duration { return time.Duration(m.estimate.Load()) }
@@ -31,7 +33,13 @@ func (m *roundTripMeter) observeFrame() {
 
 // observeLatency takes an upper bound. A busy connection has no other samples.
 func (m *roundTripMeter) observeLatency(latency time.Duration) {
-	if latency < m.getEstimate() {
+	if m.minimum = min(m.minimum, latency); latency < m.getEstimate() {
 		m.estimate.Store(int64(latency))
 	}
+}
+
+func (c *connection) getMinRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.roundTripMeter.minimum
 }

@@ -36,6 +36,8 @@ type trafficSample struct {
 	largeSentBytes     int
 	responseCount      int
 	progressFrameCount int
+	// roundTripTickCount ticks pass before any response to a ping can arrive.
+	roundTripTickCount int
 	// isClientLate is set if this process has not sent its ping, or not read what has arrived.
 	isClientLate bool
 	// isClusterStalled is set if all other connected nodes are suspected too.
@@ -78,8 +80,8 @@ func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
 	switch silentTickCount := silenceTickCount + sample.largeSentBytes/uploadBytesPerTick; {
 	case !d.pingSent:
 		if d.quietTickCount >= idlePingTickCount || (sample.hasActiveCalls && d.quietTickCount >= pingTickCount) {
-			// Idle time before the ping is no evidence against the node.
-			d.pingSent, d.quietTickCount = true, pingTickCount
+			// Neither idle time before the ping nor its round trip is evidence against the node.
+			d.pingSent, d.quietTickCount = true, pingTickCount-sample.roundTripTickCount
 			return resultSendPing
 		}
 	case d.quietTickCount >= silentTickCount:
@@ -125,6 +127,7 @@ func (c *connection) monitorSilence(pool *pool) error {
 			c.demotedTickCount.Add(-1)
 		}
 		sample := c.sampleTraffic(detector.pingSent)
+		sample.roundTripTickCount = int(c.getMinRoundTrip() * silenceTickCount / silenceTimeout)
 		sample.isClusterStalled = sample.hasActiveCalls && c.suspected.Load() && pool.probeOtherNodes(c.node)
 		wasLate := detector.pingSent && detector.quietTickCount+detector.stallTickCount >= lateTickCount
 		result := detector.observeTick(sample)

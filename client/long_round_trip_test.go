@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+func TestRoundTripAboveSilenceTimeoutIsNotSilence(t *testing.T) {
+	t.Parallel()
+	const silenceTimeout = 2 * time.Second
+	cluster := startFakeCluster(t, "a")
+	cluster.nodes[0].delayNanoseconds.Store(int64(silenceTimeout * 3 / 2))
+	db := cluster.connect(t, Config{SilenceTimeout: silenceTimeout})
+	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+}
+
+func TestOnlyAFasterResponseChangesTheMinimumRoundTrip(t *testing.T) {
+	meter := roundTripMeter{minimum: time.Second}
+	meter.observeLatency(time.Minute)
+	meter.pingSentAt = time.Now()
+	meter.observeFrame()
+	requireEqual(t, "minimum", meter.minimum, time.Second)
+	meter.observeLatency(time.Millisecond)
+	requireEqual(t, "minimum after a fast response", meter.minimum, time.Millisecond)
+}
