@@ -98,6 +98,9 @@ func haveSameSystemReplicas(previous, next *directory.Directory) bool {
 func (c *controlLoop) respondToLoadReportRequest(from kv.NodeID, request *wire.LoadReportRequest) {
 	report := &wire.NodeReport{LoadReportID: request.LoadReportID, Incarnation: c.node.run.Incarnation, IsDraining: c.node.hasDrainGraceEnded()}
 	report.StoragePressure = c.node.liveness.GetStoragePressure(c.node.id)
+	if c.node.config.Store.HasLostRows() {
+		report.StoragePressure |= wire.PressureDiskFull
+	}
 	visitShards(c.node.shards, func(s *shard) {
 		s.host.AddToReport(report)
 		report.IsCoordinating = report.IsCoordinating || s.coordinator.HasUnfinishedRequests()

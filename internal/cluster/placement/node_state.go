@@ -50,7 +50,7 @@ func (s *LoadReport) checkDecommission(node *directory.Node) error {
 	}
 	// A silent node serves nothing, so its decommission may as well wait for space.
 	if s.nodes[node.ID] != nil && countReplicas(s.Directory)[node.ID] > 0 && !slices.ContainsFunc(receivers, func(other directory.Node) bool { return !s.isDiskFull(other.ID) }) {
-		return fmt.Errorf("no node of zone %q has disk space for the replicas of node %d; free space or add a node first", node.Zone, node.ID)
+		return fmt.Errorf("no node of zone %q has disk space and an intact store for the replicas of node %d; free space or add a node first", node.Zone, node.ID)
 	}
 	return s.checkMajoritiesWithout(node.ID)
 }

@@ -27,7 +27,8 @@ type NodeReport struct {
 	// ReplicaCount includes replicas that the directory no longer lists.
 	ReplicaCount uint32
 	// IsCoordinating is set while the node has an unfinished request or transaction.
-	IsCoordinating  bool
+	IsCoordinating bool
+	// StoragePressure includes PressureDiskFull for a log-only node, which takes no new replica either.
 	StoragePressure StoragePressure
 	// Groups has the groups whose lease the node holds.
 	Groups []GroupReport
