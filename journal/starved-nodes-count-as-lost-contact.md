@@ -17,3 +17,7 @@ Only an uninterrupted series of reports counts as an outage.
 **Cost.** During a real outage beside a node that pauses, a commit is ambiguous after up to a minute instead of 2 s.
 
 **Limit.** That minute still ends every wait, also on starved nodes. Without it, one slow node would block the callers of a lost group for good.
+
+**Attempt to remove it.** Scripted nodes reported a lasting outage, and the client saw one late response every 8 s. A `Put` with a timeout of 1 s returned as ambiguous after 62 s, and so ended `Close`.
+Without the limit, neither had returned when the run ended after 122 s, and the caller has nothing left to cancel. Starved nodes send the same reports and late responses, so
+exempting them has the same effect. The limit stays, and `TestCommitWithContactIsNeverAmbiguous` is expected to fail.

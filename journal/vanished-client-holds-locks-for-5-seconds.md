@@ -32,3 +32,6 @@ gRPC's own keepalive has a minimum of 1 s and closes the connection. Its server 
 
 **Still open.** The direct stream has no frame that a client must answer, and an HTTP/2 proxy answers pings itself. Nothing there distinguishes a silent client from an
 idle one, unless it announces heartbeats. `TestSilentDirectStreamWithoutHeartbeatsLosesItsLocks` is expected to fail.
+
+**Attempt.** A build deferred the write locks of every transaction without heartbeats on a direct stream. Live clients then lost pipelining and their locks too, which
+`TestMissingHeartbeatsRollBackOnlyTheTransactionsThatAnnouncedThem` refuses. It would also leave `for_update` locks and proxies uncovered, and was not kept.
