@@ -11,7 +11,10 @@ would wait for that outcome, but an add is stamped beside the pending one.
 **Fix.** A stamp plus the time since its Prepare was sent bounds that leaseholder's clock. If the commit timestamp exceeds the lowest such bound, the coordinator sends its clock to the leaseholders of its adds,
 and responds once they have answered, or after 100 ms.
 
-**Still open.** A step that is shorter than the Prepare's own delay goes unnoticed. So does any step if the client learns the outcome from the record, or if those 100 ms pass. The leaseholder cannot know a commit timestamp without a message
+A model that tested this fix showed that an open transaction's lock wait hid the step. After such a wait, the stamp counts from its response, which can cost a needless round trip.
+`TestAddsOnOneKeyKeepTheirOrderAfterALockWaitAndAClockStep` fails without that.
+
+**Still open.** A step that is shorter than the Prepare's own delay, or than a staged commit's lock wait, goes unnoticed. So does any step if the client learns the outcome from the record, or if those 100 ms pass. The leaseholder cannot know a commit timestamp without a message
 that follows the last stamp, so a complete fix needs a second round trip in every transfer. A trial of that passed both tests, and raised a simulated transfer from 3.3 to 5.9 ms. It is not kept,
 because a commit in one round trip is itself a promise.
 

@@ -17,7 +17,7 @@ import (
 // clockRaiseTimeout keeps a failed leaseholder from delaying a replicated commit for a whole failover.
 const clockRaiseTimeout = 100 * time.Millisecond
 
-// clockBound is an upper bound of the slowest clock that has stamped a lock, unless that clock has stepped since.
+// clockBound estimates the slowest clock that has stamped a lock, unless that clock has stepped since.
 type clockBound struct {
 	// firstSentAt precedes the sending of every unacknowledged Prepare.
 	firstSentAt time.Duration
@@ -25,15 +25,19 @@ type clockBound struct {
 	origin hlc.Timestamp
 }
 
-func (b *clockBound) recordStamp(stamp hlc.Timestamp) {
-	if origin := stamp.Add(-b.firstSentAt); b.origin == 0 || origin < b.origin {
+func (b *clockBound) recordStamp(stamp hlc.Timestamp, stampedAt time.Duration) {
+	if origin := stamp.Add(-stampedAt); b.origin == 0 || origin < b.origin {
 		b.origin = origin
 	}
 }
 
 func (t *transaction) handleReplicatedPrepare(stamp hlc.Timestamp) {
 	event := commitstate.Event{Kind: commitstate.PrepareReplicated, Timestamp: stamp}
-	t.slowestClock.recordStamp(stamp)
+	stampedAt := t.slowestClock.firstSentAt
+	if t.hasWaited && t.getState() != commitstate.Staged {
+		stampedAt = t.context.Now // The wait would hide a step. This errs toward a needless round trip.
+	}
+	t.slowestClock.recordStamp(stamp, stampedAt)
 	timestamp := max(stamp, t.machine.GetTimestamp())
 	if t.getState() == commitstate.Staged && t.machine.CountUnreplicated() == 1 && timestamp > t.slowestClock.origin.Add(t.context.Now) {
 		t.raiseAddClocks(timestamp, event)
