@@ -10,6 +10,8 @@
 
 **Test.** `TestInterruptedCommandDoesNotWaitForItsBlockedOutput`, whose three new cases time out without the fix. The finder's script exits 0.
 
-**Cost.** A goroutine and a copy per write. A bulk command that cannot print its summary exits with code 1, as it does on a closed pipe.
+**Cost.** A goroutine and a copy per write.
+
+The finder also saw a successful `import` or `export FILE` exit with code 1 if its summary could not be printed. That is now reported on standard error with code 0, as for `put`, and the same test covers it.
 
 A model testing the operator's tools found the same for `export` after SIGHUP, whose error message blocked. This fix covers that, and its script exits 0.

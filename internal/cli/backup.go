@@ -38,7 +38,8 @@ serves. After an interruption, the same command finishes the same snapshot.`,
 		if result.IsResumed {
 			verb = "Resumed and finished"
 		}
-		return printSummary(command, flags.dataFlags, result, "%s %s.", verb, formatManifest(result.Manifest))
+		printSummary(command, flags.dataFlags, result, "%s %s.", verb, formatManifest(result.Manifest))
+		return nil
 	}
 	command.AddCommand(newVerifyBackupCommand())
 	return command
@@ -58,7 +59,8 @@ func newVerifyBackupCommand() *cobra.Command {
 		if progress.clearProgress(); err != nil {
 			return fmt.Errorf("directory=%q: %w", arguments[0], err)
 		}
-		return printSummary(command, flags, source.Manifest, "Verified %s.", formatManifest(source.Manifest))
+		printSummary(command, flags, source.Manifest, "Verified %s.", formatManifest(source.Manifest))
+		return nil
 	}
 	return command
 }

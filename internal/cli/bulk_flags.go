@@ -65,10 +65,12 @@ func (f *bulkFlags) runWithCluster(command *cobra.Command, progress *progressDis
 	return run(command.Context(), cluster)
 }
 
-// printSummary prints the result of a bulk command.
-func printSummary(command *cobra.Command, flags *dataFlags, record any, format string, arguments ...any) error {
+// printSummary prints the result of a bulk command that has succeeded, so a failed output does not change its exit code.
+func printSummary(command *cobra.Command, flags *dataFlags, record any, format string, arguments ...any) {
 	printer := newDataPrinter(command.OutOrStdout(), flags)
-	return cmp.Or(printer.printRecord(record, fmt.Sprintf(format+"\n", arguments...)), printer.output.Flush())
+	if err := cmp.Or(printer.printRecord(record, fmt.Sprintf(format+"\n", arguments...)), printer.output.Flush()); err != nil {
+		command.PrintErrln("parakv: print the summary:", err)
+	}
 }
 
 func formatTotals(totals bulk.Totals) string {

@@ -75,7 +75,8 @@ standard output. FILE appears only once it is complete.`,
 		if err := createWholeFile(arguments[0], export); err != nil {
 			return err
 		}
-		return printSummary(command, flags.dataFlags, nil, "Exported %s at snapshot_timestamp=%d.", formatTotals(totals), options.Snapshot.GetTimestamp())
+		printSummary(command, flags.dataFlags, nil, "Exported %s at snapshot_timestamp=%d.", formatTotals(totals), options.Snapshot.GetTimestamp())
+		return nil
 	}
 	return command
 }

@@ -42,7 +42,8 @@ interrupted import can be run again. A key with another value is an error.`,
 		}); err != nil {
 			return err
 		}
-		return printSummary(command, flags.dataFlags, result, "Imported %s, of which %d were already present.", formatTotals(result.Totals), result.UnchangedRowCount)
+		printSummary(command, flags.dataFlags, result, "Imported %s, of which %d were already present.", formatTotals(result.Totals), result.UnchangedRowCount)
+		return nil
 	}
 	return command
 }

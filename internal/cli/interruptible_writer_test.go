@@ -14,7 +14,7 @@ func TestInterruptedCommandDoesNotWaitForItsBlockedOutput(t *testing.T) {
 	shell.runCommand(exitSuccess, "", "put", "a", "1")
 	for commandLine, expectedCode := range map[string]exitCode{
 		"get a": exitFailure, "scan": exitFailure, "export": exitFailure, "export --unordered": exitFailure,
-		"put b 1": exitSuccess, "delete c": exitSuccess, "export " + filepath.Join(t.TempDir(), "rows"): exitFailure,
+		"put b 1": exitSuccess, "delete c": exitSuccess, "export " + filepath.Join(t.TempDir(), "rows"): exitSuccess,
 	} {
 		t.Run(commandLine, func(t *testing.T) {
 			t.Parallel()

@@ -39,7 +39,8 @@ After an interruption, the same command continues.`,
 				if err != nil {
 					return err
 				}
-				return printSummary(command, flags.dataFlags, abandonedRestore{id}, "Abandoned the restore of backup %v. The cluster may hold only a part of it.", id)
+				printSummary(command, flags.dataFlags, abandonedRestore{id}, "Abandoned the restore of backup %v. The cluster may hold only a part of it.", id)
+				return nil
 			}
 			source, err := backup.Verify(ctx, arguments[0], flags.parallelism, progress.showBulkProgress)
 			if err == nil {
@@ -48,7 +49,8 @@ After an interruption, the same command continues.`,
 			if progress.clearProgress(); err != nil {
 				return fmt.Errorf("restore from directory=%q: %w", arguments[0], err)
 			}
-			return printSummary(command, flags.dataFlags, source.Manifest, "Restored %s.", formatManifest(source.Manifest))
+			printSummary(command, flags.dataFlags, source.Manifest, "Restored %s.", formatManifest(source.Manifest))
+			return nil
 		})
 	}
 	return command
