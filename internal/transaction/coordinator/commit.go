@@ -129,6 +129,7 @@ func (t *transaction) stageCommit() {
 		t.waitForRoute(t.recordGroup, t.buffers.stageCommit)
 		return
 	}
+	t.isTwoRound = t.isTwoRound || t.dependsOnRefusingGroup()
 	spans := t.readSpans
 	if t.unsentSpans != nil {
 		spans = t.unsentSpans

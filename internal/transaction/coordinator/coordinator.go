@@ -46,7 +46,9 @@ type Coordinator struct {
 	fullLogs            map[kv.GroupID]fullLog
 	// logExhaustedUntil has the time until which each group is taken to accept no record.
 	logExhaustedUntil map[kv.GroupID]time.Duration
-	timers            []timer
+	// refusingGroups have had a full or exhausted log, and have committed no write of this loop since.
+	refusingGroups map[kv.GroupID]bool
+	timers         []timer
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
 	conflictLimit conflictLimit
@@ -79,7 +81,7 @@ func New(context *eventloop.Context, callRouter *router.Router, resolver *recove
 	return &Coordinator{
 		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, memoryBudget: memoryBudget,
 		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{}, fullLogs: map[kv.GroupID]fullLog{},
-		logExhaustedUntil: map[kv.GroupID]time.Duration{},
+		logExhaustedUntil: map[kv.GroupID]time.Duration{}, refusingGroups: map[kv.GroupID]bool{},
 	}
 }
 

@@ -91,6 +91,7 @@ func (t *transaction) respondCommitted() {
 	}
 	t.finishStage(metrics.StageCommit)
 	t.reportCommit()
+	t.clearRefusingGroups()
 	if t.isInteractive {
 		t.conflictLimit.openCount--
 		t.conflictLimit.commitCount++

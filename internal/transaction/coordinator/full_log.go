@@ -25,6 +25,7 @@ func newFullLogError(laggingNode kv.NodeID) *parakvv1.Error {
 
 func (t *transaction) abortForFullLog(group kv.GroupID, laggingNode kv.NodeID) {
 	t.fullLogs[group] = fullLog{laggingNode: laggingNode, expiresAt: t.context.Now + fullLogLifetime}
+	t.refusingGroups[group] = true
 	t.abort(newFullLogError(laggingNode))
 }
 
@@ -47,6 +48,7 @@ func (t *transaction) checkLogSpace(keyIndexes []int) bool {
 // markLogExhausted follows each wire.Waiting for a Decide, which is repeated until the transaction's deadline.
 func (t *transaction) markLogExhausted() {
 	t.logExhaustedUntil[t.decide.call.Group] = t.context.Now + 2*router.ResendInterval
+	t.refusingGroups[t.decide.call.Group] = true
 }
 
 // checkRecordLogSpace aborts and returns false if the commit could only wait for its deadline.
@@ -57,4 +59,27 @@ func (t *transaction) checkRecordLogSpace() bool {
 	t.abort(parakvv1.NewError(reasonUnavailable,
 		"group %d cannot store an outcome in two zones, because one of its nodes has a corrupt store and another is down or behind; start or decommission the latter", t.recordGroup))
 	return false
+}
+
+// dependsOnRefusingGroup reports whether the commit must take two rounds. The abort of a staged
+// one would need an entry in that group, and its locks in the other groups would stay meanwhile.
+func (t *transaction) dependsOnRefusingGroup() bool {
+	if len(t.refusingGroups) == 0 {
+		return false
+	}
+	for group := range t.iterateCommitGroups {
+		if t.refusingGroups[group] {
+			return true
+		}
+	}
+	return false
+}
+
+// clearRefusingGroups follows a commit.
+func (t *transaction) clearRefusingGroups() {
+	for index := 0; index < len(t.keys) && len(t.refusingGroups) > 0; index++ {
+		if write := &t.keys[index].write; write.Effect != kv.EffectNone {
+			delete(t.refusingGroups, t.context.Directory.FindGroup(write.Key))
+		}
+	}
 }

@@ -1,10 +1,13 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // exhaustLog follows fillLogOnlyReplica. It commits without writes until that fails, and returns the last commit.
@@ -125,4 +128,38 @@ func TestExhaustedLogTakesEntriesOnceTheGroupHasAnotherCopy(t *testing.T) {
 			s.requireBalances(100, 120)
 		})
 	}
+}
+
+// checkRefusedTransfer requires that a transfer with its record in the exhausted log does not delay a read of alice.
+func (s *script) checkRefusedTransfer() error {
+	transfer := s.createTransaction(s.coordinator, bob, 2*time.Second).submitBatch(makeTransfer(10)...)
+	s.runFor(20 * time.Millisecond)
+	read := s.submitGet(alice)
+	read.requireRows("alice=100")
+	transfer.requireError(reasonUnavailable)
+	if latency := read.Completed - read.Submitted; latency >= quietPeriod {
+		return fmt.Errorf("read_latency=%v, expected below %v", latency, quietPeriod)
+	}
+	return nil
+}
+
+func TestTransfersToAnExhaustedLogLockNoHealthyKey(t *testing.T) {
+	s := startScriptWith(t, smallRetainedLog)
+	_, logOnlyHost, absent := s.fillLogOnlyReplica()
+	s.exhaustLog()
+	testcheck.ExpectFailure(t, "The first transfer to an exhausted log locks its healthy keys", s.checkRefusedTransfer())
+	for range 3 {
+		s.runFor(6 * time.Second) // The coordinator then no longer repeats the refusal by itself.
+		s.requireSuccess(s.checkRefusedTransfer())
+	}
+
+	absent.Restart()
+	s.awaitNewNodeID(logOnlyHost)
+	s.runFor(stepTimeout)
+	for _, isStaged := range []bool{false, true} {
+		sent := s.recordMessages(messages{class: prepares, key: alice})
+		s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+		requireEqual(s, "is_staged", sent.awaitMessage().(*wire.PrepareBatch).Items[0].Prepare.Staging != nil, isStaged)
+	}
+	s.requireBalances(80, 130)
 }
