@@ -14,7 +14,7 @@ import (
 
 const (
 	diskCheckInterval = 200 * time.Millisecond
-	// refreshInterval separates the checkpoints that only update diskSpace.rewrittenBytes.
+	// refreshInterval separates the checkpoints that only update diskSpace.checkpointBytes.
 	refreshInterval = time.Second
 	// logWorkingSpaceBytes covers the segments that the log writes in full ahead of
 	// their use, whose size does not depend on the store's write buffer.
@@ -56,8 +56,11 @@ type diskSpace struct {
 	freeBytes, reservedBytes uint64
 	// unflushedBytes are accepted, but not yet in the store's tables.
 	unflushedBytes uint64
-	// rewrittenBytes are in the tables, and replacing the checkpoints may write them again.
-	rewrittenBytes uint64
+	// checkpointBytes are in the tables, and the next checkpoints may write them again, as locks or as rows.
+	// The merge that frees the old ones copies one at a time, of up to maxCheckpointBytes.
+	checkpointBytes, maxCheckpointBytes uint64
+	// isBlockingGroup is as in replica.DiskBudget.
+	isBlockingGroup bool
 	// growthBytes are stored beyond the storedBaseline. They are deletions and outcomes, which expire.
 	growthBytes uint64
 }
@@ -100,11 +103,14 @@ func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 		return err
 	}, func() {
 		m.isChecking = false
+		checkpointBytes, maxCheckpointBytes := m.registry.DiskBudget.MeasureAllCheckpoints()
 		m.observeDiskSpace(checkpointer, diskSpace{
-			freeBytes:      usage.AvailBytes,
-			reservedBytes:  computeReservedBytes(m.loop.Store.GetWorkingSpaceBytes(), usage.TotalBytes),
-			unflushedBytes: max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes()),
-			rewrittenBytes: m.registry.DiskBudget.CountRewrittenBytes(),
+			freeBytes:          usage.AvailBytes,
+			reservedBytes:      computeReservedBytes(m.loop.Store.GetWorkingSpaceBytes(), usage.TotalBytes),
+			unflushedBytes:     max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes()),
+			checkpointBytes:    checkpointBytes,
+			maxCheckpointBytes: maxCheckpointBytes,
+			isBlockingGroup:    m.registry.DiskBudget.IsBlockingGroup(m.loop.Now),
 		})
 	})
 }
@@ -130,11 +136,11 @@ func computeReservedBytes(storeWorkingSpaceBytes, totalBytes uint64) uint64 {
 // large writes, so the disk is also full once a flush would leave just an eighth, or if held locks alone keep the backlog. A full disk
 // has space again only at a quarter above the reserve, so that the state does not change with every flush.
 func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure) {
-	minFreeBytes := max(s.reservedBytes, s.reservedBytes/8+s.unflushedBytes, s.reservedBytes/2+s.rewrittenBytes)
+	minFreeBytes := max(s.reservedBytes, s.reservedBytes/8+s.unflushedBytes, s.reservedBytes/2+s.checkpointBytes+s.maxCheckpointBytes)
 	if wasFull {
 		minFreeBytes += s.reservedBytes / 4
 	}
-	if s.freeBytes < minFreeBytes {
+	if s.freeBytes < minFreeBytes || s.isBlockingGroup {
 		pressure |= wire.PressureDiskFull
 	}
 	if s.freeBytes <= s.reservedBytes/2+s.countPendingBytes() || s.computeMaxAppendedBytes() == 0 {
@@ -155,13 +161,19 @@ func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure)
 
 // countPendingBytes returns what the store may write without another entry.
 func (s diskSpace) countPendingBytes() uint64 {
-	return maxCopyCount*s.unflushedBytes + s.rewrittenBytes
+	return maxCopyCount*s.unflushedBytes + s.checkpointBytes + s.maxCheckpointBytes
 }
 
 // computeMaxAppendedBytes returns the size of the entries that the node may append until its next check. Unflushed
-// locks count once more, because their checkpoint adds them to rewrittenBytes twice.
+// locks count once more, because their checkpoint may also raise maxCheckpointBytes.
 func (s diskSpace) computeMaxAppendedBytes() uint64 {
 	return (s.freeBytes - min(s.freeBytes, s.countPendingBytes()+s.unflushedBytes)) / appendSpaceFactor
+}
+
+// computeMaxAwaitedBytes leaves no space for a merge, because a replica can postpone its checkpoint instead.
+func (s diskSpace) computeMaxAwaitedBytes() uint64 {
+	s.maxCheckpointBytes = 0
+	return s.computeMaxAppendedBytes()
 }
 
 func (s diskSpace) getMarginBytes() uint64 { return min(s.reservedBytes/16, maxMarginBytes) }
@@ -176,7 +188,7 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	wasFull := m.spacePressure.IsDiskFull()
 	m.spacePressure, m.maxGroupLockBytes = space.computePressure(wasFull), space.computeMaxGroupLockBytes(m.registry.CountReplicas())
 	m.freeBytes.Store(space.freeBytes)
-	m.registry.DiskBudget.SetAppendLimit(space.computeMaxAppendedBytes())
+	m.registry.DiskBudget.SetAppendLimit(space.computeMaxAppendedBytes(), space.computeMaxAwaitedBytes())
 	m.publishPressure()
 	m.loop.Store.ReportFreeBytes(space.freeBytes)
 	m.loop.Store.SetSpaceUrgent(m.spacePressure != wire.PressureNone)
@@ -202,7 +214,7 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 
 // shouldRefreshCheckpoints reports that the checkpoints add to the pressure with locks that may have been released. An abort adds too little to the log to start one.
 func (m *DiskMonitor) shouldRefreshCheckpoints(space diskSpace) bool {
-	if m.spacePressure == wire.PressureNone || space.rewrittenBytes < m.maxUnflushedBytes || m.loop.Now < m.nextRefreshAt {
+	if m.spacePressure == wire.PressureNone || space.checkpointBytes < m.maxUnflushedBytes || m.loop.Now < m.nextRefreshAt {
 		return false
 	}
 	m.nextRefreshAt = m.loop.Now + refreshInterval

@@ -3,9 +3,9 @@ package replica
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // minBudgetedAppendBytes exempts the appends of transfers, which cannot fill a disk between two checks.
@@ -15,9 +15,11 @@ const minBudgetedAppendBytes = 16 << 10
 // after a check and a heartbeat, with more entries in transit, and any stalled commit ends a suspension.
 // Any goroutine may use it. The zero value limits no append.
 type DiskBudget struct {
-	// maxAppendedBytes limits appendedBytes if hasLimit is set.
-	appendedBytes, maxAppendedBytes atomic.Uint64
-	hasLimit                        atomic.Bool
+	// maxAppendedBytes limits appendedBytes if hasLimit is set, and maxAwaitedBytes does for a replica that its group waits for.
+	appendedBytes, maxAppendedBytes, maxAwaitedBytes atomic.Uint64
+	hasLimit                                         atomic.Bool
+	// blockingUntil is the monotonic time until which a refusal of such a replica counts.
+	blockingUntil atomic.Int64
 	// isUnchanged is cleared by a replica's first log record after its checkpoint.
 	isUnchanged atomic.Bool
 
@@ -26,15 +28,25 @@ type DiskBudget struct {
 	checkpointBytes map[kv.GroupID]uint64
 }
 
-// SetAppendLimit allows further large appends until their sum reaches maxBytes.
-func (b *DiskBudget) SetAppendLimit(maxBytes uint64) {
+// SetAppendLimit allows further large appends until their sum reaches maxBytes, or maxAwaitedBytes for a replica that its group waits for.
+func (b *DiskBudget) SetAppendLimit(maxBytes, maxAwaitedBytes uint64) {
 	b.maxAppendedBytes.Store(maxBytes)
+	b.maxAwaitedBytes.Store(maxAwaitedBytes)
 	b.appendedBytes.Store(0)
 	b.hasLimit.Store(true)
 }
 
-func (b *DiskBudget) isAppendLimitReached() bool {
-	return b.hasLimit.Load() && b.appendedBytes.Load() >= b.maxAppendedBytes.Load()
+func (b *DiskBudget) isAppendLimitReached(isAwaited bool) bool {
+	limit := &b.maxAppendedBytes
+	if isAwaited {
+		limit = &b.maxAwaitedBytes
+	}
+	return b.hasLimit.Load() && b.appendedBytes.Load() >= limit.Load()
+}
+
+// IsBlockingGroup reports that a group waits for a replica without the space to catch up.
+func (b *DiskBudget) IsBlockingGroup(now time.Duration) bool {
+	return int64(now) < b.blockingUntil.Load()
 }
 
 func (b *DiskBudget) recordAppend(byteCount int) {
@@ -43,11 +55,9 @@ func (b *DiskBudget) recordAppend(byteCount int) {
 	}
 }
 
-// CountRewrittenBytes returns the space that replacing the checkpoints may take. The next ones write all
-// held locks again, as locks or as rows, and the merge that frees the old ones copies one at a time.
-func (b *DiskBudget) CountRewrittenBytes() uint64 {
-	totalBytes, maxBytes := b.measureCheckpoints(func(kv.GroupID) bool { return true })
-	return totalBytes + maxBytes
+// MeasureAllCheckpoints returns the sum and the maximum of the sizes of the latest checkpoints.
+func (b *DiskBudget) MeasureAllCheckpoints() (totalBytes, maxBytes uint64) {
+	return b.measureCheckpoints(func(kv.GroupID) bool { return true })
 }
 
 func (b *DiskBudget) measureCheckpoints(isIncluded func(kv.GroupID) bool) (totalBytes, maxBytes uint64) {
@@ -74,19 +84,3 @@ func (b *DiskBudget) setCheckpointBytes(group kv.GroupID, byteCount int) {
 func (b *DiskBudget) TakeChangeFlag() bool { return !b.isUnchanged.Swap(true) }
 
 func (r *Replica) getDiskBudget() *DiskBudget { return &r.host.config.Registry.DiskBudget }
-
-// admitAppend reports whether message fits the DiskBudget. A refused append is like a lost one, which its leader sends again.
-func (r *Replica) admitAppend(message *wire.Raft) bool {
-	budget, byteCount := r.getDiskBudget(), 0
-	for index := range message.Entries {
-		byteCount += len(message.Entries[index].Data)
-	}
-	if byteCount >= minBudgetedAppendBytes && r.group != kv.SystemGroupID && budget.isAppendLimitReached() {
-		// A full leader may have no other follower with space, and only its entries can release the locks. It gets one append per check.
-		if budget.appendedBytes.Load() > 0 || !r.getStoragePressure(message.From).IsDiskFull() {
-			return false
-		}
-	}
-	budget.recordAppend(byteCount)
-	return true
-}

@@ -85,8 +85,10 @@ type Host struct {
 	hasDiscontinuity      bool
 	unsyncedConfirmations []unsyncedConfirmation
 
-	checkpointQueue []*Replica
-	onCheckpointed  func()
+	checkpointQueue      []*Replica
+	postponedCheckpoints []*Replica
+	checkpointRetryAt    time.Duration
+	onCheckpointed       func()
 	// checkpointBuffer belongs to the worker while isStoringCheckpoints is set.
 	checkpointBuffer     []byte
 	isStoringCheckpoints bool
@@ -302,7 +304,8 @@ func (h *Host) ReportUnreachable(node kv.NodeID) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (h *Host) IsIdle() bool {
-	return len(h.active) == 0 && len(h.snapshots.running) == 0 && len(h.snapshots.fetches) == 0 && h.logPool.CountBytes() <= h.config.RetainedLogBytes
+	return len(h.active) == 0 && len(h.snapshots.running) == 0 && len(h.snapshots.fetches) == 0 && len(h.postponedCheckpoints) == 0 &&
+		h.logPool.CountBytes() <= h.config.RetainedLogBytes
 }
 
 // Tick runs the timers of the active replicas.

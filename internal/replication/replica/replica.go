@@ -65,6 +65,8 @@ type Replica struct {
 	// needsCheckpoint is set while the shared log has records that the store lacks.
 	needsCheckpoint   bool
 	pendingCheckpoint *pendingCheckpoint
+	// checkpointPostponementCount is nonzero while the running checkpoint lacks space for this replica.
+	checkpointPostponementCount int
 
 	election
 	// confirmation is set from a restart until the log is known to have every entry
@@ -89,10 +91,11 @@ type Replica struct {
 	leaseholder *leaseholder.Leaseholder
 	receiver    snapshotReceiver
 	// rowGaps is set from the installation of a snapshot's state until its rows have arrived.
-	rowGaps     *rowGaps
-	directAcks  directAcks
-	probes      []probe
-	replacement replacement
+	rowGaps      *rowGaps
+	directAcks   directAcks
+	probes       []probe
+	replacement  replacement
+	spaceRefusal spaceRefusal
 	// unlistedPeer sent the latest wire.MembershipQuery.
 	unlistedPeer kv.ReplicaID
 

@@ -14,9 +14,6 @@ const maxWorkingBuffers = minRunsPerTier * 3 / 2
 // freeBytesPerTableByte leaves room for a flush beside a merge.
 const freeBytesPerTableByte = 8
 
-// checkpointCopyCount covers a checkpoint, its successor, and the output of the merge that frees the first.
-const checkpointCopyCount = 3
-
 // minFittedTableBytes keeps the parity of a table below a tenth of it.
 const minFittedTableBytes = 512 << 10
 
@@ -52,10 +49,10 @@ func (s *Store) ReportFreeBytes(freeBytes uint64) {
 	s.maxFlushedBytes.Store(max(s.counters.flushedBytes.Load()+freeBytes, 1))
 }
 
-// HasSpaceForCheckpoint reports whether metadata of byteCount fits the disk beside reservedBytes and all earlier writes. It only loads atomics.
-func (s *Store) HasSpaceForCheckpoint(byteCount int, reservedBytes uint64) bool {
+// HasSpaceFor reports whether byteCount fits the disk beside all earlier writes. It only loads atomics.
+func (s *Store) HasSpaceFor(byteCount uint64) bool {
 	maxBytes := s.maxFlushedBytes.Load()
-	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+checkpointCopyCount*uint64(byteCount)+reservedBytes+minMergeFreeBytes <= maxBytes
+	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+byteCount+minMergeFreeBytes <= maxBytes
 }
 
 // IsFreeingMetadata reports that merges are removing replaced metadata, which more checkpoints

@@ -71,3 +71,58 @@ func TestAbortRemovesLocksFromTheCheckpointOfAFullDisk(t *testing.T) {
 	writer.submitRollback()
 	s.waitUntil("the checkpoint lacks the lock", func() bool { return full.CountTableBytes() < largeLockBytes/2 })
 }
+
+// startScriptWithPostponedCheckpoint makes a voter that the majority needs install 8 large locks, which fit its disk twice, and append an entry.
+func startScriptWithPostponedCheckpoint(t *testing.T) (s *script, awaited *simulation.Host, writer *transaction) {
+	s = startScript(t)
+	leader, awaited, other := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(13<<20, awaited)
+	writer = s.createTransaction(s.coordinator, bob, time.Minute)
+	writer.submitWrites(makePuts(bob, 8, testcheck.MakeRandomText(1, largeLockBytes))...)
+	s.runFor(quietPeriod)
+	crashHosts(other)
+	s.waitUntil("the voter has the state", func() bool { return awaited.CountTableBytes() > 4*largeLockBytes })
+
+	// The state now takes its space, so that a second copy would leave none for a merge.
+	flushedBytes := awaited.CountFlushedBytes()
+	s.setFreeDiskBytes(9<<20, awaited)
+	s.reportPressure(wire.PressureNone, leader, awaited)
+	s.commitBatch(makeDelete("bob/old"))
+	s.runFor(1500 * time.Millisecond)
+	requireEqual(s, "lock_count", s.awaitLeaseholder(bob).LockCount, 8)
+	requireBelow(s, "flushed_bytes", awaited.CountFlushedBytes(), flushedBytes+largeLockBytes)
+	return s, awaited, writer
+}
+
+func TestAwaitedVoterInstallsAStateThatFitsTwice(t *testing.T) {
+	s, awaited, writer := startScriptWithPostponedCheckpoint(t)
+	writer.submitRollback()
+	s.waitUntil("the checkpoint lacks the locks", func() bool { return awaited.CountTableBytes() < largeLockBytes })
+}
+
+func TestRestartKeepsTheEntriesOfAPostponedCheckpoint(t *testing.T) {
+	s, awaited, writer := startScriptWithPostponedCheckpoint(t)
+	lastIndex := s.inspectReplica(bob, awaited).LastIndex
+	crashHosts(awaited)
+	s.restartHosts(awaited)
+	requireBelow(s, "earlier last_index", lastIndex-1, s.inspectReplica(bob, awaited).LastIndex)
+	writer.submitRollback()
+	s.awaitLockCount(bob, 0)
+}
+
+func TestGroupCommitsWithAVoterThatCannotHoldItsLocks(t *testing.T) {
+	s := startScript(t)
+	_, awaited, other := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(6<<20, awaited)
+	writer := s.submitLargeLocks(4, quietPeriod)
+	crashHosts(other)
+	writer.submitRollback()
+	s.runFor(2 * stepTimeout)
+	var violation error
+	if lockCount := s.awaitLeaseholder(bob).LockCount; lockCount > 0 {
+		violation = fmt.Errorf("lock_count=%d after the rollback", lockCount)
+	}
+	s.setFreeDiskBytes(0, awaited)
+	s.awaitLockCount(bob, 0)
+	testcheck.ExpectFailure(t, "A group waits for a voter without space for its locks", violation)
+}
