@@ -29,7 +29,7 @@ func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.N
 		return highest, node
 	}
 	r.updateSuspensions()
-	hasSpace := r.hasSpaceForPuts()
+	hasSpace := r.HasSpaceForPuts()
 	for _, id := range r.listAllVoters() {
 		pressure, takesEntries := r.getStoragePressure(id), id == r.id || !r.findFollower(id).isSuspended
 		if !takesEntries {
@@ -57,7 +57,8 @@ func (r *Replica) FindLockLimit() (maxBytes int, node kv.NodeID) {
 
 func (r *Replica) isLiveReplica(id kv.ReplicaID) bool { return id == r.id || r.isReachablePeer(id) }
 
-func (r *Replica) hasSpaceForPuts() bool {
+// HasSpaceForPuts implements leaseholder.Replica.
+func (r *Replica) HasSpaceForPuts() bool {
 	return r.hasMajorities(func(id kv.ReplicaID) bool { return r.isLiveReplica(id) && !r.getStoragePressure(id).IsDiskFull() })
 }
 
@@ -85,7 +86,7 @@ func (r *Replica) shouldSuspend(f *follower) bool {
 	}
 	// A group that refuses puts has little to send but deletes, which free the follower's disk too.
 	isFollowing := (f.matchIndex > 0 && !f.isSuspended) || !r.isFarBehind(max(f.matchIndex, f.commitIndex))
-	if pressure.IsDiskFull() && pressure < wire.PressureDiskDepleted && isFollowing && !r.hasSpaceForPuts() {
+	if pressure.IsDiskFull() && pressure < wire.PressureDiskDepleted && isFollowing && !r.HasSpaceForPuts() {
 		return false
 	}
 	return !r.membership.hasVote(f.id) || !r.hasStalledEntries() && r.hasQuorum(func(other *follower) bool {

@@ -86,6 +86,8 @@ func (*testGroup) FindVoterThatBlocksWrites() kv.NodeID { return 0 }
 
 func (*testGroup) IsLogExhausted() bool { return false }
 
+func (*testGroup) HasSpaceForPuts() bool { return false }
+
 func (g *testGroup) FindLockLimit() (int, kv.NodeID) { return 4 << 10, 3 }
 
 func (g *testGroup) FindStoragePressure() (wire.StoragePressure, kv.NodeID) { return g.pressure, 3 }

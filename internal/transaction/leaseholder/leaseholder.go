@@ -26,6 +26,8 @@ type Replica interface {
 	Propose(data []byte, acknowledgements []wire.Acknowledgement)
 	// FindStoragePressure returns the highest pressure among the voters that a commit needs, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
+	// HasSpaceForPuts reports whether a live majority has disks that are not full.
+	HasSpaceForPuts() bool
 	// FindLockLimit returns the lowest limit of the group's locks among the full disks that get its entries, and its node.
 	FindLockLimit() (maxBytes int, node kv.NodeID)
 	// FindVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.
@@ -103,7 +105,7 @@ type Leaseholder struct {
 
 	handoverState
 	writeUsage
-	// criticalDiskDeadline is when deletions stop waiting for a critical disk, or zero.
+	// criticalDiskDeadline is when Prepares stop waiting for a critical disk, or for a majority without a full one, or zero.
 	criticalDiskDeadline time.Duration
 }
 

@@ -24,7 +24,9 @@ const (
 // as does the outcome of any commit. So deletions and conditions pass below wire.PressureDiskCritical.
 func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bool {
 	pressure, node := l.replica.FindStoragePressure()
-	if pressure < wire.PressureDiskCritical {
+	// A group needs its only full disk until the lease has moved or the other follower has caught up.
+	isTransient := pressure.IsDiskFull() && l.replica.HasSpaceForPuts()
+	if pressure < wire.PressureDiskCritical && !isTransient {
 		l.criticalDiskDeadline = 0
 	} else if l.criticalDiskDeadline == 0 || l.Context.Now >= l.criticalDiskDeadline+criticalDiskTimeout {
 		// Only a Prepare samples the pressure, so an old deadline may belong to an earlier shortage.
@@ -36,7 +38,12 @@ func (l *Leaseholder) applyStoragePressure(r *request, prepare *wire.Prepare) bo
 			return slices.ContainsFunc(prepare.Writes, func(write kv.Write) bool { return write.Effect == effect })
 		}
 		isCritical := pressure >= wire.PressureDiskCritical
-		if hasEffect(kv.EffectPut) || hasEffect(kv.EffectAdd) || (isCritical && l.Context.Now >= l.criticalDiskDeadline) {
+		needsSpace := hasEffect(kv.EffectPut) || hasEffect(kv.EffectAdd)
+		if maxBytes, _ := l.replica.FindLockLimit(); isTransient && l.Context.Now < l.criticalDiskDeadline && (needsSpace || l.lockBytes+prepare.CountBytes() > maxBytes/2) {
+			l.postponePrepare(r)
+			return true
+		}
+		if needsSpace || (isCritical && l.Context.Now >= l.criticalDiskDeadline) {
 			l.Context.Metrics.Count(metrics.WriteRejectedDiskFull)
 			l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareDiskFull, FullNode: node})
 			return true

@@ -227,3 +227,23 @@ func TestFullDiskFreesTheRowsOfAReplicaThatLeft(t *testing.T) {
 	s.awaitReplacement(bob, full.GetID())
 	s.waitUntil("the tables of the full disk have shrunk", func() bool { return full.CountTableBytes() < initialBytes/2 })
 }
+
+func TestPutWaitsWhileALaggingFollowerMakesTheOnlyFullDiskNecessary(t *testing.T) {
+	for name, isTransient := range map[string]bool{"transient": true, "lasting": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			_, exhausted, other := s.getInitialMembers(bob)
+			s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, exhausted)
+			held := s.holdMessages(messages{class: appends, to: other, key: bob})
+			s.commitBatch(makePut("bob/first", "value"))
+			s.runFor(2 * quietPeriod)
+			put := s.submitBatch(s.coordinator, makePut("bob/second", "value"))
+			if put.requirePending(); isTransient {
+				held.releaseMessages()
+				put.requireCommit()
+			} else {
+				put.requireError(reasonDiskFull)
+			}
+		})
+	}
+}
