@@ -16,3 +16,6 @@ Without the floor, its earlier quota of 8/7 of the values failed 8 of 8: the sto
 **Rejected.** Suspending every critical follower. Of three equal disks, the first would fall far behind and could get a row gap when the second needs it. It would then never collect its garbage.
 
 **Limit.** A delete is a write, so a disk needs the margin: 1/16 of the reserve, and at most 64 MiB.
+
+**Failed attempt.** `TestDeleteCommitsOnCriticalDisks` is an expected failure. A build without the refusal, but with the lock limits and [the append budget](large-deletes-exit-one-full-node.md), got
+2,000 deletes of 16 KB on three disks with 16 MiB free. Two nodes exited with `ENOSPC`. A deletion and its outcome must stay for their retention, so some number of them fills any disk.

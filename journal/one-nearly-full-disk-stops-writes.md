@@ -27,3 +27,4 @@ a move or a rebuild. If another node fails meanwhile, puts are refused.
 free space, but no source can tell their size without reading them.
 Three other designs were rejected without a run. Sending it the entries that fit spends its last space on puts, which never returns. Sending it only the deletions frees nothing,
 because a replica with a row gap must not collect. Clearing its rows always works, but gives up a third copy without an operator, who can do the same by emptying the node.
+A later build suspended a follower only once it was scarce. With 30 of 256 MiB free on one node, its groups then refused all of 600 puts, because those would reach an exhausted disk. That is the original bug, so it was not kept.

@@ -26,3 +26,5 @@ The figures above are from that version.
 still causes aborts, which the checkpoints remove. `HeartbeatReply` has another field.
 
 **Limit.** If other files leave less space than the tables that one merge overlaps, merges can pause before they have freed any. The disk is then depleted, and the node keeps running.
+Below 4 MiB they do not start, even for garbage (`TestMergesFreeGarbageWithTheLastFreeBytes`, an expected failure). No fix was tried: garbage is only estimated, and
+a file is freed only with its last key, so a merge could spend the space that keeps the node running. A lower threshold would only move the limit.

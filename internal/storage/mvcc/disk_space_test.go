@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -230,4 +231,26 @@ func TestMergeOfALargeCheckpointWaitsForSpace(t *testing.T) {
 	value, _, err := store.GetMetadata([]byte("checkpoint/2"))
 	requireNoError(t, err)
 	requireEqual(t, "is_latest", string(value) == testcheck.MakeRandomText(1, valueBytes), true)
+}
+
+func TestMergesFreeGarbageWithTheLastFreeBytes(t *testing.T) {
+	const valueBytes = 1 << 20
+	fs := &freeBytesFS{vfs.NewMem(), minMergeFreeBytes * 3 / 4}
+	store, session := openManualStore(t, fs, maxTableBytes, func(store *Store) { store.filterTask.run = func() {} })
+	store.SetSpaceUrgent(true)
+	session.Put([]byte("key"), makeVersion(1, testcheck.MakeRandomText(1, valueBytes)))
+	session.Commit()
+	requireNoError(t, store.Flush())
+	session.ClearSpans([]kv.Span{{}})
+	session.Commit()
+	requireNoError(t, store.Flush())
+	checkGarbageIsFreed := func() error {
+		if store.mergeWhileDue(); store.CountTableBytes() > valueBytes/2 {
+			return fmt.Errorf("table_bytes=%d with free_bytes=%d", store.CountTableBytes(), fs.freeBytes)
+		}
+		return nil
+	}
+	testcheck.ExpectFailure(t, "A disk with less than 4 MiB free reclaims no rows", checkGarbageIsFreed())
+	fs.freeBytes = 4 * minMergeFreeBytes
+	requireNoError(t, checkGarbageIsFreed())
 }
