@@ -56,5 +56,5 @@ A further model read these and ran nothing.
 | Commit | Verdict |
 |---|---|
 | 4c5c7ed, 0b235bf | As strict |
-| 178d3f4 | Weaker. It repeats an attempt after any abort by recovery, and should do so only if the coordinator was slow. It stays, because both tests had failed on busy cores |
+| 178d3f4 | Weaker. It repeats an attempt after any abort by recovery, and should do so only if the coordinator was slow. It stayed, because both tests had failed on busy cores. They now repeat only if the coordinator was slow or suspected |
 | e0ea5b6 | Weaker, and undone. It repeated any attempt without a reservation, although the test had failed only with a node that was forced to be slow |

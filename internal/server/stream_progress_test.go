@@ -45,17 +45,37 @@ func retryOnBothStreams(t *testing.T, attempt func(*testing.T, testNode, parakvv
 	}
 }
 
-// checkRecoveryAbort returns an error if commit failed as it does when its coordinator is slow and others wait for its locks.
-func checkRecoveryAbort(commit *parakvv1.Response) error {
-	if strings.Contains(commit.GetError().GetMessage(), "aborted by recovery") {
+func (n testNode) countEvents(event string) uint64 {
+	return n.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized).EventCounts[event]
+}
+
+func countSuspectedCoordinators(t *testing.T) (eventCount uint64) {
+	for _, endpoint := range sharedCluster.Endpoints {
+		node := connectNode(t, endpoint)
+		eventCount += node.countEvents("coordinator_suspected")
+		node.connection.Close()
+	}
+	return eventCount
+}
+
+// newRecoveryAbortCheck returns a function that gives an error for a commit that recovery has aborted. That
+// fails the test unless the coordinator has been slow or suspected since this call, as on contended cores.
+func newRecoveryAbortCheck(t *testing.T, coordinator testNode) func(commit *parakvv1.Response) error {
+	endedSlownessCount, suspicionCount := coordinator.countEvents("slowness_ended"), countSuspectedCoordinators(t)
+	return func(commit *parakvv1.Response) error {
+		if !strings.Contains(commit.GetError().GetMessage(), "aborted by recovery") {
+			return nil
+		}
+		if coordinator.countEvents("slowness_detected") == endedSlownessCount && countSuspectedCoordinators(t) == suspicionCount {
+			t.Fatalf("the lock holder's commit has error=%v, but its coordinator was neither slow nor suspected", commit.GetError())
+		}
 		return fmt.Errorf("the lock holder's commit has error=%v", commit.GetError())
 	}
-	return nil
 }
 
 func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 	retryOnBothStreams(t, func(t *testing.T, node testNode, stream parakvv1.KeyValue_MultiplexClient) error {
-		key := newKeyFactory()
+		key, checkRecoveryAbort := newKeyFactory(), newRecoveryAbortCheck(t, node)
 		waitForLocks(t, sharedCluster, false)
 		id := node.createTransactionID(key("a"))
 		sendRequests(t, stream, makeStepRequest(id, makeLongBegin(), makeWriteStep(makePut(key("a"), "locked"))))
@@ -86,7 +106,7 @@ func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 
 func TestMissingHeartbeatsRollBackOnlyTheTransactionsThatAnnouncedThem(t *testing.T) {
 	retryOnBothStreams(t, func(t *testing.T, node testNode, stream parakvv1.KeyValue_MultiplexClient) error {
-		key := newKeyFactory()
+		key, checkRecoveryAbort := newKeyFactory(), newRecoveryAbortCheck(t, node)
 		silentID, plainID, begin := node.createTransactionID(key("a")), node.createTransactionID(key("b")), makeLongBegin()
 		begin.SendsHeartbeats = true
 		waitForLocks(t, sharedCluster, false)

@@ -172,7 +172,9 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	// A coordinator that is only slow keeps the transactions that nobody waits for.
 	isAbandoned := !l.Context.IsNodeHealthy(id.Coordinator()) && (l.Context.Liveness.IsSuspected(id.Coordinator()) || l.delaysOthers(p)) && !l.checkRelayContact(p)
 	if p.staleSince == 0 && (isAbandoned || l.hasRestarted(id.Coordinator(), p.Transaction.Incarnation)) {
-		p.staleSince = now
+		if p.staleSince = now; l.Context.Liveness.IsSuspected(id.Coordinator()) {
+			l.Context.Metrics.Count(metrics.CoordinatorSuspected)
+		}
 	}
 	if p.staleSince == 0 {
 		if now >= p.getPushTime(now) && (p.HasWaiters() || now-p.since >= unbudgetedPushAge || l.getOrCreatePushBudget(id.Coordinator()).spendPush(now)) {
