@@ -35,7 +35,7 @@ type Read struct {
 	PassesOpenWriters bool
 	// Reserve takes in-memory locks on the keys for Reader.
 	Reserve bool
-	// IsBulk is set if the values are probably large.
+	// IsBulk is set if the values are probably large. The caller limits the number of such reads in flight.
 	IsBulk bool
 	// MaxValueBytes is nil, or has for each key the length to which its value is truncated.
 	MaxValueBytes []uint32
@@ -54,6 +54,9 @@ func (m *Read) Code(c *codec.Codec) {
 	c.Bool(&m.IsBulk)
 	codec.UintSlice(c, &m.MaxValueBytes)
 }
+
+// IsRefusable reports whether a large result may be shed in a burst, after which the caller repeats the read with IsBulk.
+func (m *Read) IsRefusable() bool { return !m.IsBulk && len(m.MaxValueBytes) == 0 }
 
 // MakeResult applies MaxValueBytes to versions, which are those of the first keys.
 func (m *Read) MakeResult(versions []kv.Version, validThrough hlc.Timestamp) *ReadResult {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -95,6 +96,8 @@ type Host struct {
 
 	// isPreloaded is set while a request is handled after its preload.
 	isPreloaded bool
+	// preloadCount counts the requests that startPreload has delayed. Their goroutines read it.
+	preloadCount atomic.Int32
 
 	probe             replicationProbe
 	transferAllowance transferAllowance

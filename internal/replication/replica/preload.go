@@ -6,7 +6,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
 )
+
+// Beyond maxUnrefusedPreloadCount preloads of one event loop, a large read is refused before its value is copied.
+// Its caller repeats it in turn. The leaseholder would refuse it too, but the copies of a burst would fill the memory first.
+const maxUnrefusedPreloadCount = 8
 
 // startPreload reports whether the request first reads the disk in the background.
 // It is then handled as if the network had delayed it, so the protocol is unaffected.
@@ -21,7 +26,18 @@ func (h *Host) startPreload(envelope *wire.Envelope) bool {
 	h.context.Metrics.Count(metrics.RequestPreloaded)
 	preload, delayed := new(planned), *envelope
 	delayed.Body = wire.Retain(delayed.Body)
+	if read, isRead := delayed.Body.(*wire.Read); isRead && read.IsRefusable() {
+		pieceBytes := h.context.PieceBytes
+		preload.ShouldCancel = func(valueBytes int) bool {
+			return leaseholder.IsLargeResult(valueBytes, pieceBytes) && h.preloadCount.Load() > maxUnrefusedPreloadCount
+		}
+	}
+	h.preloadCount.Add(1)
 	h.context.RunInBackground(preload.Run, func() {
+		if h.preloadCount.Add(-1); preload.IsCancelled() {
+			h.context.RespondToAll(&delayed, &wire.ReadResult{IsShed: true})
+			return
+		}
 		h.isPreloaded = true
 		h.session.UsePreload(preload)
 		h.Handle(&delayed)

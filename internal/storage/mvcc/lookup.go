@@ -137,7 +137,9 @@ func (s *Session) seekTables(key []byte) rowcodec.Row {
 		}
 		s.store.readWait.observeLookup(s.iterators[:])
 	}
-	if s.recording != nil {
+	if s.recording.IsCancelled() {
+		return nil // found may lack the row of one tier, so no cache may keep it.
+	} else if s.recording != nil {
 		s.recording.recordRow(key, found)
 	}
 	return found
@@ -160,6 +162,9 @@ func (s *Session) seekTier(source tier, key []byte) rowcodec.Row {
 	}
 	value, err := iterator.ValueAndErr()
 	s.store.latch.PanicOnError(err)
+	if s.recording.observeValue(len(value)); s.recording.IsCancelled() {
+		return nil
+	}
 	s.tableRows[source] = rowcodec.AppendRow(s.tableRows[source][:0], iterator.Key(), value)
 	return s.tableRows[source]
 }

@@ -71,6 +71,10 @@ func (s *Store) MeasureReadStall(now time.Duration) time.Duration { return s.fs.
 // Preload performs the reads of one request off the event loop, so that they do
 // not wait for the disk when the loop repeats them. It affects no result.
 type Preload struct {
+	// ShouldCancel may be set. Run calls it before it copies a value from a table, and ends if it returns true.
+	ShouldCancel func(valueBytes int) bool
+	isCancelled  bool
+
 	store *Store
 	// keys are Pebble keys of versions.
 	keys  [][]byte
@@ -115,12 +119,21 @@ func (p *Preload) Run() {
 	defer session.Close()
 	p.rows, p.tables = make(map[string]rowcodec.Row, len(p.keys)), p.store.tables.Load()
 	session.recording = p
-	for index := 0; index < len(p.keys) && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
+	for index := 0; index < len(p.keys) && !p.isCancelled && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
 		session.findRow(p.keys[index])
 	}
 	session.recording = nil
 	for _, read := range p.reads {
 		read(session)
+	}
+}
+
+// IsCancelled reports whether ShouldCancel has ended Run. p may be nil.
+func (p *Preload) IsCancelled() bool { return p != nil && p.isCancelled }
+
+func (p *Preload) observeValue(valueBytes int) {
+	if p != nil && p.ShouldCancel != nil && p.ShouldCancel(valueBytes) {
+		p.isCancelled = true
 	}
 }
 

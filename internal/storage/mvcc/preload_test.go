@@ -63,3 +63,23 @@ func TestPreloadTakesTheReadsOfASlowDiskOffTheSession(t *testing.T) {
 		session.Get(makeKey(0), hlc.MaxTimestamp)
 	}
 }
+
+func TestCancelledPreloadLeavesNoOlderVersionInACache(t *testing.T) {
+	store, session := openTestSession(t, vfs.NewMem())
+	key, newest := []byte("key"), makeVersion(2, strings.Repeat("v", 1000))
+	session.Put(key, makeVersion(1, "old"))
+	session.Commit()
+	requireNoError(t, store.Flush())
+	mergeAllKeys(t, store, upperTier, lowerTier)
+	session.Put(key, newest)
+	session.Commit()
+	requireNoError(t, store.Flush())
+
+	preload := &Preload{ShouldCancel: func(valueBytes int) bool { return valueBytes >= len(newest.Value) }}
+	session.PlanGet(preload, key, hlc.MaxTimestamp)
+	preload.Run()
+	requireEqual(t, "is_cancelled", preload.IsCancelled(), true)
+	requireEqual(t, "row_bytes", preload.rowBytes, 0)
+	session.UsePreload(preload)
+	requireEqual(t, "version", session.Get(key, hlc.MaxTimestamp), newest)
+}

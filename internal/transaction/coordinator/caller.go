@@ -42,7 +42,7 @@ func (c *Coordinator) admitWait(caller Caller) *parakvv1.Error {
 		return nil
 	}
 	c.context.Metrics.Count(metrics.RequestShed)
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "a key is locked, and too many requests of node %d wait for locks", c.context.NodeID)
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "too many requests of node %d wait for locks or behind large reads", c.context.NodeID)
 }
 
 // Respond is a Caller that does not reuse its request.

@@ -59,6 +59,8 @@ type Services struct {
 	Sampler        rangestatistics.Sampler
 
 	readBudget readBudget
+	// largeResultsPaidAt is when the budget of countLargeResult is full again.
+	largeResultsPaidAt time.Duration
 	// paused has the requests that wait for a turn for their next piece.
 	paused []pausedRequest
 	// pushBudgets is indexed by node ID.

@@ -22,7 +22,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	if l.deferRead(r, read) {
 		return
 	}
-	if l.mustShedRead() {
+	if l.mustShedRead() || l.mustRefuseLargeRead(r, read) {
 		l.finishRequest(r, &wire.ReadResult{IsShed: true})
 		return
 	}

@@ -1,14 +1,12 @@
 package leaseholder_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -171,7 +169,9 @@ func TestBurstOfLargeReadsYieldsTheEventLoop(t *testing.T) {
 	var calls []wire.CallID
 	byteCount := 0
 	for index := range 64 {
-		calls = append(calls, g.sendRequest(makeFreshRead("alice")))
+		read := makeFreshRead("alice")
+		read.IsBulk = true // Otherwise most are refused, and copy nothing.
+		calls = append(calls, g.sendRequest(read))
 		for _, result := range g.listResults(calls[index]) {
 			for _, version := range result.(*wire.ReadResult).Versions {
 				byteCount += len(version.Value)
@@ -221,9 +221,7 @@ func TestSmallReadWaitsForABoundedPartOfABurstOfLargeReads(t *testing.T) {
 			servedCount += len(result.(*wire.ReadResult).Versions)
 		}
 	}
-	var violation error
 	if servedCount > maxLargeReadCount {
-		violation = fmt.Errorf("the small read waited for large_read_count=%d, expected at most %d", servedCount, maxLargeReadCount)
+		t.Fatalf("the small read waited for large_read_count=%d, expected at most %d", servedCount, maxLargeReadCount)
 	}
-	testcheck.ExpectFailure(t, "A burst of large gets delays small ones, and is not shed", violation)
 }

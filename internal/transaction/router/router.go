@@ -62,7 +62,7 @@ type Call struct {
 	MayUseProxy bool
 	// MayWait is as in wire.Envelope.
 	MayWait bool
-	// OnWaiting, if set, is called when the request starts to wait for a lock, and OnNext for wire.Waiting.IsNext.
+	// OnWaiting, if set, is called when the request starts to wait for a lock or for its turn as a large read, and OnNext for wire.Waiting.IsNext.
 	OnWaiting, OnNext func()
 
 	id wire.CallID // zero unless the call is outstanding
@@ -128,7 +128,8 @@ type Router struct {
 	rerouteCount int
 	reroutedAt   time.Duration
 
-	backlog backlog
+	backlog    backlog
+	largeReads largeReadQueue
 	outbox
 }
 
@@ -347,7 +348,10 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 			r.context.DropMessage(envelope, err)
 			return
 		}
-		r.finish(call, envelope.Body)
+		if !r.queueLargeRead(call, envelope.Body) {
+			r.finish(call, envelope.Body)
+		}
+		r.sendLargeReads()
 	}
 }
 
@@ -395,6 +399,7 @@ func (r *Router) Tick() {
 		}
 	}
 	r.RerouteCalls()
+	r.tickLargeReads()
 	r.confirmReportedOutages()
 	r.probeOutages()
 	r.backlog.inFlightCount = r.countInFlightCalls()

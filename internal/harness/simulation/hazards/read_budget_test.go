@@ -55,7 +55,10 @@ func TestLeaseholderShedsReadsPastTheBytesOfOneBatch(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{PieceBytes: undeferredPieceBytes})
 	s.commitBatch(makePut(alice, largestValue))
 	leader, _, _ := s.getInitialMembers(alice)
-	requireEqual(s, "shed_count", s.countShedGets(s.submitGets(leader, 140, 140, alice)), 140-128)
+	requireEqual(s, "shed_count", s.countShedGets(s.submitGets(leader, 140, 140, alice)), 0)
+	// The coordinator has repeated the reads that the leaseholder shed.
+	s.requireEventCount("request_shed", 140-128)
+	s.requireEventCount("large_read_queued", 140-128)
 	requireEqual(s, "shed_count", s.countShedGets(s.submitGets(leader, 1, 1, alice)), 0)
 }
 
