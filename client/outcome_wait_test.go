@@ -18,7 +18,8 @@ func waitForOverdueOutcome(t *testing.T, config Config, onQueries ...fakeHandler
 	cluster.scriptHandlers(onQueries...)
 	connection, err := db.pool.pickConnection(t.Context(), nil)
 	testcheck.RequireNoError(t, err)
-	// The connection then outlasts a late response.
+	// With an outstanding large call, the connection outlasts a late response, even after its replacement.
+	connection.activeCallCount.Add(1)
 	connection.mutex.Lock()
 	connection.largeSentBytes = parakvv1.MaxMessageBytes
 	connection.mutex.Unlock()
