@@ -70,7 +70,11 @@ func runPausedCommit(t *testing.T, commit commitHandler, timeout, pauseDuration 
 	testcheck.RequireNoError(t, cluster.RunFor(pauseDuration))
 	close(resumed)
 	synctest.Wait()
-	testcheck.RequireNoError(t, cluster.RunFor(timeout))
+	// The simulation is not thread-safe. Transact needs watchMutex before it submits its deferred rollback.
+	c.watchMutex.Lock()
+	err = cluster.RunFor(timeout)
+	c.watchMutex.Unlock()
+	testcheck.RequireNoError(t, err)
 	code = status.Code(<-result)
 	time.Sleep(heartbeatCheckInterval) // The silence checks of Transact end.
 
