@@ -61,7 +61,7 @@ func (m *Progress) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.Timestamp)
 }
 
-// Stale tells a leaseholder that no coordinator will finish the transaction.
+// Stale tells a leaseholder that the coordinator does not know the transaction, or is cut off from one of its groups.
 type Stale struct {
 	ID kv.TransactionID
 }

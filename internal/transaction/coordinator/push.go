@@ -24,7 +24,11 @@ func (c *Coordinator) sendToGroup(to awaitingGroup, message wire.Message) {
 // HandlePush responds to a leaseholder at which a transaction holds locks.
 func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 	sender := awaitingGroup{node: envelope.From, origin: envelope.Origin, group: envelope.Group}
-	switch t := c.transactions[push.ID]; {
+	t := c.transactions[push.ID]
+	if t != nil && !push.IsAwaited && !t.machine.IsReleased() && t.isCommitCutOff() {
+		c.sendToGroup(sender, &wire.Stale{ID: push.ID})
+	}
+	switch {
 	case push.IsAwaited:
 		if t != nil && push.WoundKey != nil {
 			t.abortStalledCommit(push.WoundKey)
@@ -42,6 +46,19 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 	if sender.origin != 0 {
 		c.sendToGroup(sender, &wire.Progress{ID: push.ID}) // No heartbeat shows the leaseholder that this node is live.
 	}
+}
+
+// isCommitCutOff reports whether the commit needs a group that this node cannot reach. A recovery may reach it, and is safe beside the coordinator.
+func (t *transaction) isCommitCutOff() bool {
+	if t.getState() == commitstate.Open {
+		return false
+	}
+	for call := range t.calls.IterateOutstanding() {
+		if t.router.IsCutOff(call.Group) {
+			return true
+		}
+	}
+	return t.router.IsCutOff(t.recordGroup)
 }
 
 // abortStalledCommit ends a staged transaction that has long waited for a lock. A read cannot pass

@@ -34,7 +34,7 @@ func endFailover(t *testing.T, commitCount int) *backlogFixture {
 	for priority := hlc.Timestamp(commitCount); priority > 0; priority-- {
 		f.queueCommit(failedGroup, priority)
 	}
-	f.handleProbeResponse(failedGroup, 2, 2)
+	f.handleProbeResponse(failedGroup, 2, 2, false)
 	return f
 }
 
@@ -95,7 +95,7 @@ func TestShortBacklogStartsAtOnceBesideManyCalls(t *testing.T) {
 	for index := range hlc.Timestamp(maxUnpacedCount) {
 		f.queueCommit(failedGroup, commitsPerLimit+1+index)
 	}
-	f.handleProbeResponse(failedGroup, 2, 2)
+	f.handleProbeResponse(failedGroup, 2, 2, false)
 	f.requireStartedCount(t, commitsPerLimit+maxUnpacedCount)
 }
 
@@ -107,6 +107,6 @@ func TestCommitsThatWaitForOtherGroupsCountTowardTheBacklog(t *testing.T) {
 			f.queueCommit(group, commitsPerLimit+1+index)
 		}
 	}
-	f.handleProbeResponse(failedGroup, 2, 2)
+	f.handleProbeResponse(failedGroup, 2, 2, false)
 	f.requireStartedCount(t, commitsPerLimit)
 }

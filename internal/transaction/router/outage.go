@@ -34,6 +34,8 @@ type outage struct {
 	refusesAt time.Duration
 	// respondedAt has the time of each node's latest response to a probe.
 	respondedAt map[kv.NodeID]time.Duration
+	// followedLeaders has the suspected leader that each possible relay has named.
+	followedLeaders map[kv.NodeID]kv.NodeID
 	// parked may include calls that have finished since.
 	parked []wire.CallID
 	// awaitedNode, if not zero, is the node for which the replica on waitingNode waits.
@@ -63,6 +65,11 @@ func (r *Router) IsUnavailable(group kv.GroupID) bool {
 	return age >= unavailableAfter || (o.awaitedNode != 0 && age >= awaitingUnavailableAfter)
 }
 
+// IsCutOff reports whether this node has no route to the group, and suspects a majority of it. No failover ends that.
+func (r *Router) IsCutOff(group kv.GroupID) bool {
+	return r.outages[group] != nil && r.isMajoritySuspected(group)
+}
+
 // GetAwaitedNode returns the node for which a restarted replica of an unavailable group waits, or zero.
 func (r *Router) GetAwaitedNode(group kv.GroupID) kv.NodeID {
 	if o := r.outages[group]; o != nil {
@@ -80,7 +87,7 @@ func (r *Router) recordAwaitedNode(group kv.GroupID, from, awaited kv.NodeID) {
 func (r *Router) getOrCreateOutage(group kv.GroupID) *outage {
 	o := r.outages[group]
 	if o == nil {
-		o = &outage{group: group, startedAt: r.context.Now, respondedAt: map[kv.NodeID]time.Duration{}}
+		o = &outage{group: group, startedAt: r.context.Now, respondedAt: map[kv.NodeID]time.Duration{}, followedLeaders: map[kv.NodeID]kv.NodeID{}}
 		r.outages[group] = o
 		r.outageOrder = append(r.outageOrder, o)
 		r.probe(o)
@@ -143,9 +150,9 @@ func (r *Router) probeOutages() {
 	})
 }
 
-// handleProbeResponse ends an outage if the sender holds the lease, or if it
-// follows a live leader that this node suspects and can therefore relay.
-func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
+// handleProbeResponse ends an outage if the sender holds the lease, or if it has relayed the response of a
+// leader that this node suspects. Its own response is no proof, because it may have missed that leader's successor.
+func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID, isRelayed bool) {
 	o := r.outages[group]
 	if o == nil && from == leader {
 		r.setRoute(group, leader, 0)
@@ -162,6 +169,13 @@ func (r *Router) handleProbeResponse(group kv.GroupID, from, leader kv.NodeID) {
 	case from == leader:
 		r.setRoute(group, leader, 0)
 	case r.context.Liveness.Watch(leader, r.context.Now):
+		if !isRelayed {
+			o.followedLeaders[from] = leader
+			r.context.Send(from, wire.Envelope{Origin: r.context.NodeID, Group: group, CallID: r.getProbeID(), Body: &wire.Locate{}})
+		}
+		if !isRelayed || o.followedLeaders[from] != leader {
+			return
+		}
 		r.setRoute(group, leader, from)
 	default:
 		if r.context.Directory.Groups[group].FindReplica(leader) == 0 {

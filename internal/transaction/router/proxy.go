@@ -9,12 +9,14 @@ import (
 )
 
 // A partial partition can leave a node its leases, but no relay to another group. Its clients can use another
-// coordinator, whereas only it can recover the transactions of its groups. So a node that shares a group
-// with it makes those calls in its place. The calls of that proxy use no further one.
+// coordinator, whereas only it can recover the transactions of its groups. So another node
+// makes those calls in its place. The calls of that proxy use no further one.
 
 const (
 	// proxyLifetime allows for three lost probes.
 	proxyLifetime = 4 * maxProbeInterval
+	// Each round of probes also reaches the next rotatingProbeCount nodes that share no group with this one.
+	rotatingProbeCount = 3
 	// proxyProbeID is combined with a loop's index. As with getProbeID, no call has that ID.
 	proxyProbeID wire.CallID = 2 << loopBits
 )
@@ -23,6 +25,8 @@ const (
 type proxyRoute struct {
 	node                   kv.NodeID
 	expiresAt, nextProbeAt time.Duration
+	// rotationOffset is where the next round starts in the directory's nodes, relative to this node's ID.
+	rotationOffset int
 }
 
 // IsUnavailableToProxies is IsUnavailable for a call with MayUseProxy.
@@ -38,7 +42,7 @@ func (r *Router) findProxy(group kv.GroupID) kv.NodeID {
 	}
 	if now >= o.proxy.nextProbeAt && r.isMajoritySuspected(group) {
 		o.proxy.nextProbeAt = now + maxProbeInterval
-		r.probeProxies(group)
+		r.probeProxies(group, &o.proxy)
 	}
 	if now >= o.proxy.expiresAt {
 		return 0
@@ -56,12 +60,22 @@ func (r *Router) isMajoritySuspected(group kv.GroupID) bool {
 	return 2*suspectedCount > len(replicas)
 }
 
-func (r *Router) probeProxies(group kv.GroupID) {
+func (r *Router) probeProxies(group kv.GroupID, proxy *proxyRoute) {
 	d, tracker := r.context.Directory, r.context.Liveness
-	for index := range d.Nodes {
-		if node := d.Nodes[index].ID; node != r.context.NodeID && tracker.SharesGroup(node) && !tracker.IsSuspected(node) && d.Groups[group].FindReplica(node) == 0 {
-			r.context.Send(node, wire.Envelope{Origin: r.context.NodeID, Group: group, CallID: proxyProbeID | wire.CallID(r.context.LoopIndex), Body: &wire.Locate{}})
+	firstOffset, rotatedCount := proxy.rotationOffset, 0
+	for offset := firstOffset; offset < firstOffset+len(d.Nodes); offset++ {
+		candidate := &d.Nodes[(int(r.context.NodeID)+offset)%len(d.Nodes)]
+		node := candidate.ID
+		switch {
+		case node == r.context.NodeID || tracker.IsSuspected(node) || d.Groups[group].FindReplica(node) != 0:
+			continue
+		case node == proxy.node || tracker.SharesGroup(node):
+		case rotatedCount < rotatingProbeCount && candidate.IsMember():
+			rotatedCount, proxy.rotationOffset = rotatedCount+1, offset+1
+		default:
+			continue
 		}
+		r.context.Send(node, wire.Envelope{Origin: r.context.NodeID, Group: group, CallID: proxyProbeID | wire.CallID(r.context.LoopIndex), Body: &wire.Locate{}})
 	}
 }
 

@@ -314,7 +314,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	if envelope.CallID == r.getProbeID() {
 		if isRedirect {
 			r.recordAwaitedNode(envelope.Group, envelope.From, redirect.AwaitedNode)
-			r.handleProbeResponse(envelope.Group, envelope.From, redirect.Leader)
+			r.handleProbeResponse(envelope.Group, envelope.From, redirect.Leader, envelope.Origin != 0)
 		}
 		return
 	}

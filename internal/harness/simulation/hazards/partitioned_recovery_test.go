@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -41,4 +42,61 @@ func TestRecoveryCrossesAPartitionBetweenALeaseholderAndAWholeGroup(t *testing.T
 			})
 		}
 	}
+}
+
+func TestRecoveryCrossesAPartitionBetweenTwoWholeGroups(t *testing.T) {
+	for _, lostKey := range []string{alice, bob} {
+		t.Run("lost_prepare="+lostKey, func(t *testing.T) {
+			s := startScript(t)
+			held := s.holdMessages(messages{class: prepareBatches, key: lostKey})
+			s.submitBatch(s.coordinator, makeTransfer(10)...)
+			held.awaitMessage()
+			s.runFor(20 * time.Millisecond)
+			s.blockLinks(s.cluster.Hosts[:3], s.cluster.Hosts[3:6])
+			crashHosts(s.coordinator)
+			held.dropMessages()
+			read := s.submitGet(alice, bob)
+			read.awaitSuccess()
+			requireBelow(s, "latency", read.Completed-read.Submitted, time.Second)
+			s.requireBalances(100, 100)
+		})
+	}
+}
+
+func TestCoordinatorThatIsCutOffFromOneGroupLeavesItsLocksToRecovery(t *testing.T) {
+	for partitionedKey, otherKey := range map[string]string{alice: bob, bob: alice} {
+		t.Run("partitioned="+partitionedKey, func(t *testing.T) {
+			s := startScript(t)
+			held := s.holdMessages(messages{class: prepareBatches, key: partitionedKey})
+			s.submitBatch(s.coordinator, makeTransfer(10)...)
+			held.awaitMessage()
+			s.awaitLockCount(otherKey, 1)
+			first, second, third := s.getInitialMembers(partitionedKey)
+			s.partitionHost(s.coordinator, first, second, third)
+			held.dropMessages()
+			put := s.submitBatch(s.rival, makePut(otherKey, "100"))
+			put.requireCommit()
+			requireBelow(s, "latency", put.Completed-put.Submitted, time.Second)
+			s.requireBalances(100, 100)
+		})
+	}
+}
+
+func TestFollowerOfADeposedLeaderIsNoRelay(t *testing.T) {
+	s := startScript(t)
+	successor, deposed, follower := s.getInitialMembers(alice)
+	s.transferLease(alice, deposed)
+	s.commitBatch(makePut(alice, "100"))
+	s.partitionHost(s.coordinator, deposed, successor)
+	s.partitionHost(successor, follower)
+	s.transferLease(alice, successor)
+	s.runFor(2 * time.Second)
+	transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
+	s.runFor(time.Second)
+	requireEqual(s, "leaseholder", s.awaitLeaseholder(alice).Host, successor)
+	read := s.submitGet(bob)
+	read.awaitSuccess()
+	requireBelow(s, "latency", read.Completed-read.Submitted, quietPeriod)
+	transfer.requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
+	requireBelow(s, "latency", transfer.Completed-transfer.Submitted, 2*time.Second)
 }
