@@ -35,7 +35,7 @@ func newStatusCommand() *cobra.Command {
 		defer pool.Close()
 		pool.SelectBackend(command.Context(), flags.endpoints)
 		report, err := waitForHealthyReport(command.Context(), *healthTimeout, func() (*clusterstatus.Report, error) {
-			return clusterstatus.Collect(command.Context(), pool, flags.endpoints, *window)
+			return clusterstatus.CollectForDisplay(command.Context(), pool, flags.endpoints, *window)
 		})
 		if err != nil {
 			return err

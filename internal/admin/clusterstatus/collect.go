@@ -19,6 +19,8 @@ import (
 // connections and never responds.
 const callTimeout = 2 * time.Second
 
+var errNodesUnreachable = errors.New("no node of the cluster is reachable at its registered address")
+
 var allowLargeResponse = grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)
 
 // nodeSample is the response of one node. response is nil if err is set.
@@ -29,9 +31,28 @@ type nodeSample struct {
 }
 
 // Collect observes every node of the cluster for window. If no endpoint is in a
-// cluster, it reports the endpoints themselves. It fails only if no endpoint
-// responds, or if window is out of range.
+// cluster, it reports the endpoints themselves. It fails if no endpoint or
+// no node responds, or if window is out of range.
 func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
+	report, err := collectReport(ctx, pool, endpoints, window)
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// CollectForDisplay is Collect, but returns a report without groups if only an endpoint responds, such as a load balancer.
+func CollectForDisplay(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
+	report, err := collectReport(ctx, pool, endpoints, window)
+	if errors.Is(err, errNodesUnreachable) {
+		report.Problems = append(report.Problems, err.Error()+", so the state of the ranges is unknown")
+		return report, nil
+	}
+	return report, err
+}
+
+// collectReport returns the nodes' part of the report with errNodesUnreachable.
+func collectReport(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
 	if window < 0 || window > MaxWindow {
 		return nil, fmt.Errorf("window=%v must be between 0 and %v", window, MaxWindow)
 	}
@@ -54,6 +75,9 @@ func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, wi
 	var addresses []string
 	for _, sample := range listUpSamplesByVersion(cluster, samples) {
 		addresses = append(addresses, sample.member.Address)
+	}
+	if len(addresses) == 0 {
+		return &report.Report, errNodesUnreachable
 	}
 	groups, err := listGroups(ctx, pool, addresses)
 	if err != nil {
@@ -137,7 +161,7 @@ func sampleNodes(ctx context.Context, pool *adminclient.Pool, members []*parakvv
 func callFirst[Response any](ctx context.Context, pool *adminclient.Pool, addresses []string, timeout time.Duration,
 	call func(context.Context, parakvv1.MonitoringClient) (*Response, error),
 ) (response *Response, err error) {
-	err = errors.New("no node of the cluster is reachable at its registered address")
+	err = errNodesUnreachable
 	for _, address := range addresses {
 		err = pool.CallNode(address, func(connection *grpc.ClientConn) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)

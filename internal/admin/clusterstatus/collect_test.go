@@ -64,3 +64,28 @@ func TestReportFollowsTheLatestDirectoryFromAnOutdatedEndpoint(t *testing.T) {
 		t.Fatalf("node_count and replica_node_ids are %q, expected %q", actual, expected)
 	}
 }
+
+func TestEndpointThatIsTheOnlyRouteGetsAReportWithoutGroups(t *testing.T) {
+	var addresses []string
+	for _, isEndpoint := range []bool{false, true} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testcheck.RequireNoError(t, err)
+		addresses = append(addresses, listener.Addr().String())
+		server := grpc.NewServer() // At the registered address, it fails every call.
+		if isEndpoint {
+			parakvv1.RegisterKeyValueServer(server, fakeNode{nodeID: 1, nodes: []*parakvv1.NodeAddress{{NodeId: 1, Address: addresses[0]}}})
+		}
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+	}
+	var pool adminclient.Pool
+	defer pool.Close()
+	report, err := CollectForDisplay(t.Context(), &pool, addresses[1:], 0)
+	testcheck.RequireNoError(t, err)
+	if len(report.Problems) != 1 || report.Nodes[0].State != NodeStateUnreachable || len(report.UnavailableGroups) > 0 {
+		t.Errorf("report=%+v, expected one problem, an unreachable node and no group", report)
+	}
+	if report, err := Collect(t.Context(), &pool, addresses[1:], 0); err == nil {
+		t.Errorf("report=%+v, expected an error, because an abandonment must know the groups", report)
+	}
+}
