@@ -40,10 +40,17 @@ standard output. FILE appears only once it is complete.`,
 		// SIGHUP would end the process before it releases its history hold.
 		if !signal.Ignored(syscall.SIGHUP) {
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
-			defer stop()
+			stderr := command.ErrOrStderr()
+			defer func() {
+				// stop ends ctx, which must not interrupt the output of an error.
+				if ctx.Err() == nil {
+					command.Root().SetErr(stderr)
+				}
+				stop()
+			}()
 			command.SetContext(ctx)
 			command.SetOut(&interruptibleWriter{ctx: ctx, output: command.OutOrStdout()})
-			command.Root().SetErr(&interruptibleWriter{ctx: ctx, output: command.ErrOrStderr()})
+			command.Root().SetErr(&interruptibleWriter{ctx: ctx, output: stderr})
 		}
 		options := bulk.ExportOptions{Span: kv.Span(span), Unordered: *unordered, FormatRows: func(rows []client.Row) ([]byte, error) {
 			return formatRowLines(rows, flags.encoding)

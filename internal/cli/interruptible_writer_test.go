@@ -33,3 +33,17 @@ func TestInterruptedCommandDoesNotWaitForItsBlockedOutput(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedExportWaitsForTheReaderOfItsError(t *testing.T) {
+	shell := startDataShell(t)
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		runCommand(t.Context(), []string{"export", "--at=5", "--endpoints", shell.endpoints}, nil, writer, writer)
+	}()
+	_, _ = reader.Read(make([]byte, 1))
+	time.Sleep(2 * interruptedWriteTimeout)
+	if message, _ := io.ReadAll(reader); !strings.HasSuffix(string(message), "\n") {
+		t.Errorf("message=%q, expected the rest of a line", message)
+	}
+}
