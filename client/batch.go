@@ -23,7 +23,10 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 		return CommitResult{}, err
 	}
 	var result CommitResult
-	state := attemptState{deadline: computeCommitDeadline(ctx), uploadTimeout: estimateUploadTimeout(operations)}
+	state := attemptState{deadline: computeCommitDeadline(ctx)}
+	if byteCount := estimateEncodedBytes(operations); byteCount > largeRequestBytes {
+		state.isUpload, state.uploadTimeout = true, estimateUploadTimeout(byteCount)
+	}
 	err := db.runAttempts(ctx, &state, func() (err error) {
 		result, err = db.attemptBatch(ctx, &state, operations)
 		return err
@@ -32,17 +35,30 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 	return result, err
 }
 
-// estimateUploadTimeout returns zero for a small batch. It allows 10 s per MiB and not the call's whole
-// timeout, because a commit that is cancelled without contact returns only at the deadline of its attempt.
-func estimateUploadTimeout(operations []Operation) time.Duration {
-	byteCount := 0
+// estimateEncodedBytes returns an upper bound.
+func estimateEncodedBytes(operations []Operation) (byteCount int) {
+	// maxOverheadBytes covers the tags, lengths, numbers and flags of an operation.
+	const maxOverheadBytes = 50
 	for index := range operations {
-		byteCount += len(operations[index].key) + len(operations[index].value)
+		byteCount += len(operations[index].key) + len(operations[index].value) + maxOverheadBytes
 	}
-	if byteCount <= largeRequestBytes {
-		return 0
+	return byteCount
+}
+
+// estimateUploadTimeout allows 10 s per MiB and not the call's whole timeout, because
+// a commit that is cancelled without contact returns only at the deadline of its attempt.
+func estimateUploadTimeout(byteCount int) time.Duration {
+	return time.Duration(byteCount) * (10 * time.Second / (1 << 20))
+}
+
+// computeAttemptTimeout also allows a large batch the upload of the requests ahead of it on c.
+func (s *attemptState) computeAttemptTimeout(c *connection) time.Duration {
+	if !s.isUpload {
+		return parakvv1.DefaultRequestTimeout
 	}
-	return time.Duration(byteCount) * 10 * time.Second / (1 << 20)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return min(parakvv1.DefaultRequestTimeout+s.uploadTimeout+estimateUploadTimeout(c.countOutstandingBytes()), parakvv1.MaxTimeout)
 }
 
 // Put sets key to value in a transaction of its own.
@@ -64,7 +80,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 		return CommitResult{}, err
 	}
 	defer db.endCommit()
-	deadline := state.limitDeadline(min(parakvv1.DefaultRequestTimeout+state.uploadTimeout, parakvv1.MaxTimeout))
+	deadline := state.limitDeadline(state.computeAttemptTimeout(connection))
 	sendDeadline, err := connection.computeSendDeadline(deadline)
 	if err != nil {
 		return CommitResult{}, err
@@ -79,7 +95,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	}
 	connection.sendFromCaller()
 	response, err := connection.waitForCall(ctx, call)
-	if state.uploadTimeout > 0 && time.Until(deadline) < parakvv1.DefaultRequestTimeout/2 {
+	if state.isUpload && time.Until(deadline) < parakvv1.DefaultRequestTimeout/2 {
 		state.uploadTimeout = parakvv1.MaxTimeout // The estimate may be too short for any attempt.
 	}
 	if state.observeFailure(response); state.priority == 0 && err != nil && isResponseMissing(err) {

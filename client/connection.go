@@ -55,6 +55,8 @@ type connection struct {
 	isProbed atomic.Bool
 	// isBlockedByUpload is set while the node sends no response for SilenceTimeout or more, with a large request outstanding.
 	isBlockedByUpload atomic.Bool
+	// hasOverlappingUpload is set once both this connection and node.uploadConnection have a large request, until this one has none.
+	hasOverlappingUpload atomic.Bool
 	// demotedTickCount is positive while the node gets requests only if no other
 	// node of its tier is usable.
 	demotedTickCount atomic.Int64
@@ -92,6 +94,7 @@ func (c *connection) run(pool *pool) error {
 	var group sync.WaitGroup
 	group.Go(c.sendFrames)
 	group.Go(func() { c.cancel(c.receiveFrames()) })
+	group.Go(func() { c.monitorRollbacks(pool) })
 	c.cancel(c.monitorSilence(pool))
 	failure := fmt.Errorf("lost contact with address=%s: %w", c.node.address, context.Cause(c.ctx))
 	c.failCalls(failure)
@@ -248,7 +251,7 @@ func (c *connection) countFrame(frame *parakvv1.ResponseFrame) {
 	if c.responseCount += len(frame.Responses); len(frame.Responses) == 0 && c.roundTripMeter.pingSentAt.IsZero() {
 		c.progressFrameCount++
 	}
-	c.roundTripMeter.observeFrame()
+	c.roundTripMeter.observeFrame(c.lastRequestID.Load() > 0)
 }
 
 func (c *connection) observeNodeState(frame *parakvv1.ResponseFrame) {

@@ -64,7 +64,7 @@ func TestRoundTripEstimateIgnoresOneSlowPing(t *testing.T) {
 		measurePing := func(delay time.Duration) time.Duration {
 			meter.pingSentAt = time.Now()
 			time.Sleep(delay)
-			meter.observeFrame()
+			meter.observeFrame(true)
 			return meter.getEstimate()
 		}
 		measurePing(time.Millisecond)

@@ -122,6 +122,10 @@ func TestOnlyLargeBatchesQueueBehindTheUploadToADiscoveredNode(t *testing.T) {
 	}
 	requireEqual(t, "small batch is queued", isQueuedBehindUpload(1), false)
 	requireEqual(t, "large batch is queued", isQueuedBehindUpload(largeRequestBytes), true)
+	txn := beginTransaction(t, db)
+	testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, make([]byte, largeRequestBytes)))
+	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
+	requireEqual(t, "large first step is queued", txn.steps.connection == uploading, true)
 	setLargeSentBytes(0)
 	requireEqual(t, "large batch is queued after the upload", isQueuedBehindUpload(largeRequestBytes), false)
 }
@@ -144,4 +148,34 @@ func TestAttemptTimeoutOfALargeBatchCoversItsUpload(t *testing.T) {
 			t.Errorf("request %d has timeout=%v, expected is_long=%v", index, timeout, isLong)
 		}
 	}
+}
+
+func TestAttemptTimeoutCoversEncodingOverheadAndEarlierRequests(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, "a")
+	db := cluster.connect(t, Config{RequestTimeout: parakvv1.MaxTimeout})
+	cluster.scriptHandlers(runAndIgnore(func() {}))
+	earlier := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{make([]byte, 11<<20)}}}}
+	testcheck.RequireNoError(t, dropValue(findConnection(db, cluster.nodes[0].address.Address).startCall(earlier)))
+	testcheck.RequireNoError(t, dropValue(db.CommitBatch(t.Context(), slices.Repeat([]Operation{Add([]byte("a"), 1<<30)}, 10_000)...)))
+	if timeout := time.Duration(cluster.listRequests(isBatch)[0].TimeoutMicroseconds) * time.Microsecond; timeout < time.Minute {
+		t.Errorf("timeout=%v, expected over a minute", timeout)
+	}
+}
+
+func TestConnectionWithAnOverlappingUploadIsNotReplacedUntilThatEnds(t *testing.T) {
+	first := &connection{ctx: t.Context(), largeSentBytes: 1 << 20}
+	second := &connection{node: &node{}, identity: &parakvv1.GetClusterResponse{}}
+	second.node.uploadConnection.Store(first)
+	second.isBlockedByUpload.Store(true)
+	isReplaceable := func(largeSentBytes int) bool {
+		second.largeSentBytes = largeSentBytes
+		second.updateUploadOverlap()
+		return second.checkReplacement(&parakvv1.ResponseFrame{}) == nil
+	}
+	requireEqual(t, "replaceable beside the first upload", isReplaceable(1<<20), false)
+	first.largeSentBytes = 0
+	requireEqual(t, "replaceable after the first upload", isReplaceable(1<<20), false)
+	isReplaceable(0)
+	requireEqual(t, "replaceable during a later upload", isReplaceable(1<<20), true)
 }

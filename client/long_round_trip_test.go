@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
@@ -20,8 +21,17 @@ func TestOnlyAFasterResponseChangesTheMinimumRoundTrip(t *testing.T) {
 	meter := roundTripMeter{minimum: time.Second}
 	meter.observeLatency(time.Minute)
 	meter.pingSentAt = time.Now()
-	meter.observeFrame()
+	meter.observeFrame(true)
 	requireEqual(t, "minimum", meter.minimum, time.Second)
 	meter.observeLatency(time.Millisecond)
 	requireEqual(t, "minimum after a fast response", meter.minimum, time.Millisecond)
+}
+
+func TestTwoFastPingsOfAnUnusedConnectionLowerTheMinimumRoundTrip(t *testing.T) {
+	c := &connection{roundTripMeter: roundTripMeter{minimum: time.Hour, previousSample: time.Hour}}
+	for _, isLower := range []bool{false, true} {
+		c.roundTripMeter.pingSentAt = time.Now()
+		c.countFrame(&parakvv1.ResponseFrame{})
+		requireEqual(t, "minimum is lower", c.getMinRoundTrip() < time.Hour, isLower)
+	}
 }

@@ -39,8 +39,11 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 	result := p.runInBackground(current)
 	var dialedAt time.Time
 	for dialCount := 0; sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
-		needsAnotherNode := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load()
-		needsReplacement := (needsAnotherNode && current.node.isEndpoint) || current.isBlockedByUpload.Load()
+		current.updateUploadOverlap()
+		// Without progress frames, the node behind a load balancer may be silent.
+		needsAnotherNode := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load() ||
+			(current.isBlockedByUpload.Load() && !current.isResponsive())
+		needsReplacement := (needsAnotherNode && current.node.isEndpoint) || current.needsSecondConnection()
 		if !needsReplacement || p.pickFast(p.routes.Load(), current.node) != nil {
 			if time.Since(dialedAt) >= replacementResetDelay {
 				dialCount = 0
@@ -68,7 +71,7 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 
 // checkReplacement takes a frame of the candidate. A second connection to the same node helps only behind an upload.
 func (c *connection) checkReplacement(frame *parakvv1.ResponseFrame) error {
-	if frame.NodeIsSlow || frame.NodeIsDraining || (frame.NodeId == c.identity.NodeId && !c.isBlockedByUpload.Load()) {
+	if frame.NodeIsSlow || frame.NodeIsDraining || (frame.NodeId == c.identity.NodeId && !c.needsSecondConnection()) {
 		return errors.New("the node is slow, draining or already connected")
 	}
 	return nil

@@ -11,7 +11,7 @@ type roundTripMeter struct {
 	// The connection's mutex guards the remaining fields.
 	pingSentAt     time.Time
 	previousSample time.Duration
-	// minimum is the fastest ping of the handshake or response. A later ping's sample may be too low.
+	// minimum is the fastest response, or ping before the first request. A later ping's sample may be too low.
 	minimum time.Duration
 }
 
@@ -24,9 +24,14 @@ func (m *roundTripMeter) addSample(sample time.Duration) {
 }
 
 // observeFrame takes any frame for the response to a ping, which can only lower the sample.
-func (m *roundTripMeter) observeFrame() {
+// Before the first request, no response or heartbeat can do that to two consecutive samples.
+func (m *roundTripMeter) observeFrame(hasSentRequest bool) {
 	if !m.pingSentAt.IsZero() {
-		m.addSample(time.Since(m.pingSentAt))
+		sample := time.Since(m.pingSentAt)
+		if !hasSentRequest {
+			m.minimum = min(m.minimum, max(sample, m.previousSample))
+		}
+		m.addSample(sample)
 		m.pingSentAt = time.Time{}
 	}
 }

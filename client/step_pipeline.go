@@ -133,6 +133,7 @@ func (p *stepPipeline) limitContext(ctx context.Context) (context.Context, conte
 func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakvv1.TransactionStep) error {
 	ctx, cancel := p.limitContext(ctx)
 	defer cancel()
+	p.state.isUpload = step.SizeVT() > largeRequestBytes
 	connection, err := p.state.pickConnection(ctx, p.db.pool)
 	if err != nil {
 		return err
@@ -169,8 +170,12 @@ func (p *stepPipeline) rollBack() {
 func (p *stepPipeline) sendRollback() {
 	defer p.markEnded()
 	// An error means that the stream is closed, which rolls back as well.
-	_, _ = p.connection.startCall(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
-		TransactionId: p.id,
+	_, _ = p.connection.startCall(buildRollbackRequest(p.id))
+}
+
+func buildRollbackRequest(id TransactionID) *parakvv1.Request {
+	return &parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
+		TransactionId: id,
 		Action:        &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}},
-	}}})
+	}}}
 }

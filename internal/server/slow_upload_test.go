@@ -78,6 +78,48 @@ func TestUploadOfAStepIsNotIdleTime(t *testing.T) {
 	})))
 }
 
+// startLongUpload returns the size of a batch that has begun to arrive. It would take over a minute, and Close aborts it.
+func startLongUpload(ctx context.Context, t *testing.T, db *client.DB, upload *sync.WaitGroup, forwardedBytes *atomic.Int64) int64 {
+	const valueCount = 15
+	puts := slices.Repeat([]client.Operation{client.Put(newKeyFactory()("large"), make([]byte, parakvv1.MaxValueBytes))}, valueCount)
+	upload.Go(func() { _, _ = db.CommitBatch(ctx, puts...) })
+	waitUntil(t, func() error {
+		if byteCount := forwardedBytes.Load(); byteCount < 8<<10 {
+			return fmt.Errorf("forwarded_bytes=%d, expected the start of the upload", byteCount)
+		}
+		return nil
+	})
+	return valueCount * parakvv1.MaxValueBytes
+}
+
+func TestRollbackOvertakesAnUpload(t *testing.T) {
+	for name, usesGRPC := range map[string]bool{"direct": false, "gRPC": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx := newTimeoutContext(t, conditionTimeout)
+			address, forwardedBytes := startSlowUplink(t)
+			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC, TransactionTimeout: parakvv1.MaxTimeout})
+			requireNoError(t, err)
+			var upload sync.WaitGroup
+			defer upload.Wait()
+			defer db.Close()
+			key := newKeyFactory()("a")
+			var txn *client.Transaction
+			waitUntil(t, func() (err error) {
+				if txn, err = db.BeginTransaction(t.Context()); err != nil {
+					return err
+				}
+				return errors.Join(txn.Put(ctx, key, []byte("v")), getError(txn.GetForUpdate(ctx, key)))
+			})
+			uploadBytes := startLongUpload(ctx, t, db, &upload, forwardedBytes)
+			txn.Rollback()
+			requireNoError(t, getError(db.CommitBatch(ctx, client.PutIfAbsent(key, []byte("w")))))
+			if byteCount := forwardedBytes.Load(); byteCount >= uploadBytes {
+				t.Errorf("the lock was released only at forwarded_bytes=%d, after the upload", byteCount)
+			}
+		})
+	}
+}
+
 func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {
 	for name, usesGRPC := range map[string]bool{"direct": false, "gRPC": true} {
 		t.Run(name, func(t *testing.T) {
@@ -97,20 +139,11 @@ func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {
 				}
 				return getError(earlier.Get(ctx, key("1")))
 			})
-			// The upload would take over a minute, and Close aborts it.
-			const valueCount = 15
-			puts := slices.Repeat([]client.Operation{client.Put(key("large"), make([]byte, parakvv1.MaxValueBytes))}, valueCount)
-			upload.Go(func() { _, _ = db.CommitBatch(ctx, puts...) })
-			waitUntil(t, func() error {
-				if byteCount := forwardedBytes.Load(); byteCount < 8<<10 {
-					return fmt.Errorf("forwarded_bytes=%d, expected the start of the upload", byteCount)
-				}
-				return nil
-			})
+			uploadBytes := startLongUpload(ctx, t, db, &upload, forwardedBytes)
 			requireNoError(t, getError(db.CommitBatch(ctx, client.PutIfAbsent(key("a"), []byte("v")))))
 			requireNoError(t, getError(db.Get(ctx, key("a"))))
 			requireNoError(t, getError(db.RunTransaction(ctx, func(txn *client.Transaction) error { return txn.Put(ctx, key("a"), []byte("w")) })))
-			if byteCount := forwardedBytes.Load(); byteCount >= valueCount*parakvv1.MaxValueBytes {
+			if byteCount := forwardedBytes.Load(); byteCount >= uploadBytes {
 				t.Errorf("the small calls ended only at forwarded_bytes=%d, after the upload", byteCount)
 			}
 			violation := getError(earlier.Get(newTimeoutContext(t, time.Second), key("2")))

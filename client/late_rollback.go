@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
+
+// monitorRollbacks returns when c has failed. A rollback that waits behind other requests on a slow uplink
+// would keep its locks until the transaction's deadline, because the node leaves IdleTimeout to the client.
+func (c *connection) monitorRollbacks(pool *pool) {
+	var dueAt map[*call]time.Time
+	for waitForTick(c.ctx, pool.config.SilenceTimeout) == nil {
+		var due []*call
+		previous := dueAt
+		dueAt = map[*call]time.Time{}
+		for _, rollback := range c.listBlockedRollbacks() {
+			var wasBlocked bool
+			if dueAt[rollback], wasBlocked = previous[rollback]; wasBlocked && time.Now().After(dueAt[rollback]) {
+				due = append(due, rollback)
+			}
+		}
+		for dialCount := 0; len(due) > 0 && dialCount < quickReplacementCount; dialCount++ {
+			answered, reachedAnotherNode := c.repeatRollbacks(pool, due)
+			for _, rollback := range answered {
+				// The repetition may have overtaken the first step of its transaction.
+				dueAt[rollback] = time.Now().Add(pool.config.IdleTimeout)
+			}
+			if !reachedAnotherNode {
+				break
+			}
+		}
+	}
+}
+
+// listBlockedRollbacks returns the unanswered rollbacks if over largeRequestBytes are outstanding. Their calls are never recycled.
+func (c *connection) listBlockedRollbacks() []*call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.heartbeatDeadline.IsZero() || c.countOutstandingBytes() <= largeRequestBytes {
+		return nil
+	}
+	return slices.DeleteFunc(slices.AppendSeq(slices.Clone(c.queue), maps.Values(c.sent)), func(call *call) bool { return !call.isRollback })
+}
+
+// repeatRollbacks uses a temporary connection, because only the node of c can release the locks. A load balancer may choose another.
+func (c *connection) repeatRollbacks(pool *pool, rollbacks []*call) (answered []*call, reachedAnotherNode bool) {
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeRoundTripCount*pool.config.SilenceTimeout+parakvv1.DefaultIdleTimeout)
+	defer cancel()
+	temporary, err := pool.dialNode(ctx, c.node, nil)
+	if err != nil {
+		return nil, false
+	}
+	pool.runInBackground(temporary)
+	if temporary.identity.ClusterId != c.identity.ClusterId || temporary.identity.NodeId != c.identity.NodeId {
+		return nil, true
+	}
+	repetitions := map[*call]*call{}
+	for _, rollback := range rollbacks {
+		if repetition, err := temporary.startCall(buildRollbackRequest(rollback.transactionID)); err == nil {
+			repetitions[rollback] = repetition
+		}
+	}
+	for rollback, repetition := range repetitions {
+		if response, _ := temporary.waitForCall(ctx, repetition); response != nil {
+			answered = append(answered, rollback)
+		}
+	}
+	return answered, false
+}
