@@ -154,9 +154,10 @@ func TestAttemptTimeoutCoversEncodingOverheadAndEarlierRequests(t *testing.T) {
 	t.Parallel()
 	cluster := startFakeCluster(t, "a")
 	db := cluster.connect(t, Config{RequestTimeout: parakvv1.MaxTimeout})
-	cluster.scriptHandlers(runAndIgnore(func() {}))
-	earlier := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{make([]byte, 11<<20)}}}}
-	testcheck.RequireNoError(t, dropValue(findConnection(db, cluster.nodes[0].address.Address).startCall(earlier)))
+	connection := findConnection(db, cluster.nodes[0].address.Address)
+	connection.mutex.Lock()
+	connection.sent[connection.lastRequestID.Add(1)] = &call{requestBytes: 11 << 20, done: make(chan struct{}, 1)}
+	connection.mutex.Unlock()
 	testcheck.RequireNoError(t, dropValue(db.CommitBatch(t.Context(), slices.Repeat([]Operation{Add([]byte("a"), 1<<30)}, 10_000)...)))
 	if timeout := time.Duration(cluster.listRequests(isBatch)[0].TimeoutMicroseconds) * time.Microsecond; timeout < time.Minute {
 		t.Errorf("timeout=%v, expected over a minute", timeout)

@@ -36,7 +36,10 @@ func TestSeparateReportsOfAnUnavailableGroupAreNoLostContact(t *testing.T) {
 func TestReportsOfANodeThatRespondsLateAreNoLostContact(t *testing.T) {
 	t.Parallel()
 	respondLate := func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		time.Sleep(4 * defaultSilenceTimeout)
+		// As in monitorSilence, a stall of this process counts as one tick.
+		for range 4 * silenceTickCount {
+			_ = waitForTick(t.Context(), defaultSilenceTimeout/silenceTickCount)
+		}
 		return responseUnavailable(node, request)
 	}
 	// The backoffs of these reports exceed contactTimeout.
