@@ -29,6 +29,7 @@ the admission window, and repeats eight at a time with `IsBulk`, which that budg
 `TestLargeReadsThatWaitForALockLeaveATurnToItsHolder` and `TestCancelledPreloadLeavesNoOlderVersionInACache` cover its own hazards.
 
 **Cost.** A refused get takes another round trip and lease query, and its block is read twice. An event loop then has at most eight in flight.
-A coordinator of an earlier release reports the refusal as `OVERLOADED`.
 
 **Not covered.** Only reading its block tells a value's size, so a small get still waits for the refusals of the requests ahead of it in the admission queue.
+Scans, and gets that have waited for a lock, are never refused. A model that tested this fix showed both on real processes, too late for an attempt.
+`TestSmallReadPassesABurstOfLargeScans` and `TestBurstOfLargeReadsThatWaitedForALockIsLimited` are expected to fail.

@@ -19,6 +19,10 @@ func (id CallID) GetLoop() int { return int(id & 0xff) }
 // RestoreCallFlag is set in the ID of a call that started while its caller knew the cluster to be closed for a restore.
 const RestoreCallFlag CallID = 1 << 63
 
+// ReadQueueCallFlag is set in the CallID of a Read whose router repeats it after a refusal. Earlier releases,
+// which fail such a read, never set it: it would be the top bit of their index of outstanding calls.
+const ReadQueueCallFlag CallID = 1 << 31
+
 // IsForRestore reports whether id has RestoreCallFlag.
 func (id CallID) IsForRestore() bool { return id&RestoreCallFlag != 0 }
 

@@ -56,7 +56,9 @@ func (m *Read) Code(c *codec.Codec) {
 }
 
 // IsRefusable reports whether a large result may be shed in a burst, after which the caller repeats the read with IsBulk.
-func (m *Read) IsRefusable() bool { return !m.IsBulk && len(m.MaxValueBytes) == 0 }
+func (m *Read) IsRefusable(id CallID) bool {
+	return id&ReadQueueCallFlag != 0 && !m.IsBulk && len(m.MaxValueBytes) == 0
+}
 
 // MakeResult applies MaxValueBytes to versions, which are those of the first keys.
 func (m *Read) MakeResult(versions []kv.Version, validThrough hlc.Timestamp) *ReadResult {

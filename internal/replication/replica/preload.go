@@ -26,7 +26,7 @@ func (h *Host) startPreload(envelope *wire.Envelope) bool {
 	h.context.Metrics.Count(metrics.RequestPreloaded)
 	preload, delayed := new(planned), *envelope
 	delayed.Body = wire.Retain(delayed.Body)
-	if read, isRead := delayed.Body.(*wire.Read); isRead && read.IsRefusable() {
+	if read, isRead := delayed.Body.(*wire.Read); isRead && read.IsRefusable(delayed.CallID) {
 		pieceBytes := h.context.PieceBytes
 		preload.ShouldCancel = func(valueBytes int) bool {
 			return leaseholder.IsLargeResult(valueBytes, pieceBytes) && h.preloadCount.Load() > maxUnrefusedPreloadCount

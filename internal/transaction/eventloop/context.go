@@ -103,6 +103,9 @@ func (c *Context) SendResponse(caller Caller, response wire.Message, mayWait boo
 	}
 }
 
+// GetCallID returns the ID of the call, also for a relayed request.
+func (c Caller) GetCallID() wire.CallID { return c.callID }
+
 // WithCallID returns the return address of one call in a batch.
 func (c Caller) WithCallID(id wire.CallID) Caller {
 	c.callID = id

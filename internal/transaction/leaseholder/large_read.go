@@ -35,7 +35,7 @@ func (l *Leaseholder) countLargeResult(read *wire.Read, result *wire.ReadResult)
 
 // mustRefuseLargeRead estimates the result from the resolved versions, which it does not copy. A read that has waited or begun continues.
 func (l *Leaseholder) mustRefuseLargeRead(r *request, read *wire.Read) bool {
-	if l.largeResultsPaidAt-l.Context.Now < largeResultBurstTime || !read.IsRefusable() || r.hasWaited || r.pieces != nil {
+	if l.largeResultsPaidAt-l.Context.Now < largeResultBurstTime || !read.IsRefusable(r.caller.GetCallID()) || r.hasWaited || r.pieces != nil {
 		return false
 	}
 	at, valueBytes := read.Timestamp, 0

@@ -1,12 +1,14 @@
 package leaseholder_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -206,6 +208,7 @@ func TestDeferredReadNeedsTheLeaseWhenItResumes(t *testing.T) {
 func TestSmallReadWaitsForABoundedPartOfABurstOfLargeReads(t *testing.T) {
 	const maxLargeReadCount = 128 // Without deferral, one batch sheds the reads beyond 128 MiB.
 	g := startGroup(t)
+	g.lastCallID = wire.ReadQueueCallFlag
 	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
 	var calls []wire.CallID
 	for range maxLargeReadCount + 16 {
@@ -224,4 +227,34 @@ func TestSmallReadWaitsForABoundedPartOfABurstOfLargeReads(t *testing.T) {
 	if servedCount > maxLargeReadCount {
 		t.Fatalf("the small read waited for large_read_count=%d, expected at most %d", servedCount, maxLargeReadCount)
 	}
+}
+
+func TestLargeReadsOfAnEarlierReleaseAreNotRefused(t *testing.T) {
+	g := startGroup(t)
+	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
+	for range 32 {
+		g.leaseholder.Context.Now += time.Microsecond // It starts another batch.
+		requireEqual(t, "is_shed", requireResponse[*wire.ReadResult](g, g.sendRequest(makeFreshRead("alice"))).IsShed, false)
+	}
+}
+
+func TestBurstOfLargeReadsThatWaitedForALockIsLimited(t *testing.T) {
+	const readCount = 144
+	g := startGroup(t)
+	writer := g.makePrepare(makePut("alice", strings.Repeat("x", 1<<20)))
+	commitTimestamp := g.replicatePrepare(writer)
+	g.lastCallID = wire.ReadQueueCallFlag
+	var last wire.CallID
+	for range readCount {
+		last = g.sendRequest(makeFreshRead("alice"))
+	}
+	for g.reportCommit(writer, commitTimestamp); g.leaseholder.HasPausedRequests(); {
+		g.leaseholder.Context.Now += time.Microsecond // It starts another batch.
+		g.leaseholder.ResumeRequest()
+	}
+	var violation error
+	if !requireResponse[*wire.ReadResult](g, last).IsShed {
+		violation = fmt.Errorf("the last of read_count=%d was served, expected a refusal", readCount)
+	}
+	testcheck.ExpectFailure(t, "A burst of large scans, or of large gets of a locked key, delays small gets", violation)
 }

@@ -31,7 +31,7 @@ type queuedRead struct {
 func (r *Router) queueLargeRead(call *Call, response wire.Message) bool {
 	result, isResult := response.(*wire.ReadResult)
 	read, isRead := call.Request.(*wire.Read)
-	if !isResult || !isRead || !result.IsShed || result.QueueKey != nil || !read.IsRefusable() {
+	if !isResult || !isRead || !result.IsShed || result.QueueKey != nil || !read.IsRefusable(call.id) {
 		return false
 	}
 	if call.target == 0 {

@@ -159,6 +159,9 @@ func (r *Router) Start(call *Call) {
 	if r.context.Directory.Maintenance.RestoreID != 0 {
 		call.id |= wire.RestoreCallFlag
 	}
+	if _, isRead := call.Request.(*wire.Read); isRead {
+		call.id |= wire.ReadQueueCallFlag
+	}
 	r.slots[slot] = callSlot{call: call, id: call.id}
 	call.redirectCount, call.backoffCount, call.isQueued, call.nextProxySendAt = 0, 0, false, 0
 	if call.Priority != 0 {
@@ -202,7 +205,9 @@ func (r *Router) clearTarget(call *Call) {
 	r.slots[getSlot(call.id)] = callSlot{call: call, id: call.id}
 }
 
-func getSlot(id wire.CallID) uint32 { return uint32(id>>loopBits) & (1<<slotBits - 1) }
+func getSlot(id wire.CallID) uint32 {
+	return uint32((id&^wire.ReadQueueCallFlag)>>loopBits) & (1<<slotBits - 1)
+}
 
 // findCall returns the outstanding call with the ID, or nil.
 func (r *Router) findCall(id wire.CallID) *Call {

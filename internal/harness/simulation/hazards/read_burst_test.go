@@ -1,11 +1,13 @@
 package hazards
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -85,4 +87,19 @@ func TestLargeReadsThatWaitForALockLeaveATurnToItsHolder(t *testing.T) {
 	}
 	requireEqual(s, "served_count", s.countServedReads(reads), len(reads))
 	requireBelow(s, "read_count", uint64(len(reads)), s.countEvents("large_read_queued"))
+}
+
+func TestSmallReadPassesABurstOfLargeScans(t *testing.T) {
+	s := startScriptForReadBursts(t)
+	for range 2000 {
+		s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(alice)})
+	}
+	s.runFor(quietPeriod)
+	small := s.submitGet(alice)
+	var violation error
+	if failure := small.awaitResponse().GetError(); failure != nil || small.Completed-small.Submitted > time.Second {
+		violation = fmt.Errorf("the small read has latency=%v and error=%v", small.Completed-small.Submitted, failure)
+	}
+	s.cluster.Network.BytesPerSecond = 0
+	testcheck.ExpectFailure(t, "A burst of large scans, or of large gets of a locked key, delays small gets", violation)
 }
