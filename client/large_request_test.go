@@ -130,8 +130,8 @@ func TestOnlyLargeBatchesQueueBehindTheUploadToADiscoveredNode(t *testing.T) {
 	requireEqual(t, "large batch is queued after the upload", isQueuedBehindUpload(largeRequestBytes), false)
 }
 
+// This test is not parallel, because its 11 MiB can stall a busy process for seconds under the race detector.
 func TestAttemptTimeoutOfALargeBatchCoversItsUpload(t *testing.T) {
-	t.Parallel()
 	cluster := startFakeCluster(t, "a")
 	db := cluster.connect(t, Config{RequestTimeout: parakvv1.MaxTimeout})
 	getTimeout := func(request *parakvv1.Request) time.Duration {
