@@ -40,6 +40,23 @@ The same commands, and `--rate 0 --warmup 5s --duration 15s` for the peak. The c
 
 No commit was ambiguous. The median peak is 16% lower, and the p99 is higher in five of six pairs. The runs of one commit differ by more than that, so the size of the cost is not established.
 
+## With the fixes after 98315f1
+
+The same commands on a quieter host. The cores waited for it for 48, 0.4 and 0.6 s in the runs of dec039d, and for 1.0, 0.3 and 8.4 s in those of 4117c56.
+
+| Figure | dec039d | 4117c56 |
+|---|---|---|
+| Transfer p50, ms | 6.0, 4.6, 4.5 | 4.8, 4.7, 4.5 |
+| Transfer p99, ms | 64, 9.2, 8.6 | 10.2, 8.9, 9.6 |
+| Read p50, ms | 3.7, 3.2, 3.2 | 5.5, 5.4, 5.4 |
+| With one fee account: transfer p50, ms | 4.9, 4.6, 4.8 | 4.8, 4.8, 4.6 |
+| Transfer p99, ms | 10.9, 8.8, 9.5 | 10.2, 9.4, 9.6 |
+| Peak, transfers/s | 110,907, 135,518, 133,479 | 123,864, 131,449, 118,091 |
+| At the peak: slowest transfer, ms | 231, 159, 158 | 282, 1,871, 683 |
+| Read p99, ms | 68, 53, 52 | 68, 356, 182 |
+
+At 50,000/s, transfers take as long as before, and a read 2.2 ms longer. The median peak is 7% lower, within the range of dec039d's runs. The longer stalls at the peak are untraced. The counts of failed transfers were not recorded.
+
 ## Earlier runs on one machine
 
 The runs in docs/benchmarks.md replace these.
