@@ -43,6 +43,7 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 	addresses := listDistinct(slices.Concat(m.config.JoinAddresses, m.config.Former.Addresses))
 	interval := max(minPollInterval, time.Duration(len(addresses))*pollIntervalPerAddress)
 	var loggedRejection string
+	failureCounts := map[string]int{}
 	for {
 		current, err := m.getRecord()
 		switch held := current.reservation; {
@@ -53,7 +54,7 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 		case held != nil:
 			m.resolveReservation(ctx, &pool, held)
 		default:
-			address := m.findInitializedNode(ctx, &pool, addresses)
+			address := m.findInitializedNode(ctx, &pool, addresses, failureCounts)
 			if address == "" {
 				break
 			}
@@ -61,6 +62,7 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 			if err == nil || status.Code(err) == codes.InvalidArgument || errors.Is(err, errJoinRejected) {
 				return admission, err
 			}
+			failureCounts[address]++
 			if ctx.Err() == nil && err.Error() != loggedRejection {
 				loggedRejection = err.Error()
 				m.config.Logger.Warn("not admitted to the cluster yet; retrying", "error", err)
@@ -75,12 +77,14 @@ func (m *Member) WaitForAdmission(ctx context.Context) (Admission, error) {
 // findInitializedNode returns the address of a node that can admit the store, or an
 // empty string. It first saves that node's cluster ID, so a store that the
 // cluster may have registered never founds or joins another one.
-func (m *Member) findInitializedNode(ctx context.Context, pool *adminclient.Pool, addresses []string) string {
+func (m *Member) findInitializedNode(ctx context.Context, pool *adminclient.Pool, addresses []string, failureCounts map[string]int) string {
 	responses := m.probeAll(ctx, pool, addresses, false)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	// A random order avoids retrying one node that is cut off from the others.
-	for _, index := range rand.Perm(len(responses)) {
+	// A node that is cut off, or whose disk stalls, answers probes but fails each join at its timeout.
+	indexes := rand.Perm(len(responses))
+	slices.SortStableFunc(indexes, func(left, right int) int { return failureCounts[addresses[left]] - failureCounts[addresses[right]] })
+	for _, index := range indexes {
 		if m.record.reservation != nil || !responses[index].GetInitialized() {
 			continue
 		}

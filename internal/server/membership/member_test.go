@@ -37,12 +37,17 @@ type testProcess struct {
 	interceptSave atomic.Pointer[func(record) (bool, error)]
 	// isEarlierRelease makes it respond to probes as an initialized node without a peer protocol version.
 	isEarlierRelease atomic.Bool
+	// onJoin makes it respond as an initialized node that fails each join.
+	onJoin atomic.Pointer[func()]
 }
 
 func (p *testProcess) Probe(ctx context.Context, request *parakvv1.ProbeRequest) (*parakvv1.ProbeResponse, error) {
 	response, err := p.member.Load().Probe(ctx, request)
 	if request.DirectoryVersion != 0 {
 		response.DirectoryChanges = [][]byte{make([]byte, 5<<20)}
+	}
+	if p.onJoin.Load() != nil {
+		response.Initialized = true
 	}
 	if p.isEarlierRelease.Load() {
 		response.Initialized, response.Member.PeerProtocolVersion = true, 0
