@@ -22,4 +22,5 @@ The third condition is needed because a log-only voter also counts as current. A
 **Cost.** The docs promised that a node deletes no quarantine. That now holds for all others.
 
 **Limit.** A quarantine after a rollback or a damaged manifest has no approval, and may have commits that the group lacks. It stays even on a full disk, as does one whose peers have since been replaced.
-An operator must then move it.
+So does the first of two log-only nodes, as a model that tested this fix found: only one other copy of its rows exists. An operator must then move it.
+`TestRebuildFitsBesideAQuarantineThatMustStay` is the expected failure.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
@@ -86,4 +87,20 @@ func TestFullDiskKeepsAQuarantineThatMayHaveTheLastCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRebuildFitsBesideAQuarantineThatMustStay(t *testing.T) {
+	t.Parallel()
+	cluster, _ := stopClusterWithTables(t)
+	cluster.GetConfig(0).FS = quarantineFS{vfs.Default}
+	requireNoError(t, os.RemoveAll(filepath.Join(cluster.GetConfig(0).DataDirectory, "log")))
+	restartAllNodes(t, cluster)
+	node := connectNode(t, cluster.Endpoints[0])
+	node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.NodeId > 3 && status.IsDiskFull })
+	time.Sleep(3 * time.Second) // The node checks once per second.
+	var violation error
+	if hasQuarantinedData(cluster.GetConfig(0).DataDirectory) {
+		violation = errors.New("the quarantine keeps the disk full")
+	}
+	testcheck.ExpectFailure(t, "A quarantine that may hold a last copy can take the space of its rebuild", violation)
 }

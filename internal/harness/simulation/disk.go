@@ -119,9 +119,6 @@ func updateFile(fs vfs.FS, path string, update func(vfs.File) error) error {
 // CountTableBytes returns the size of the tables of a running host.
 func (h *Host) CountTableBytes() uint64 { return h.process.store.CountTableBytes() }
 
-// CountFlushedBytes returns what the flushes of the running process have written.
-func (h *Host) CountFlushedBytes() uint64 { return h.process.store.GetStatistics().FlushedBytes }
-
 // FlushStore makes the store durable, as a full memtable would at any time.
 func (h *Host) FlushStore() {
 	if p := h.process; p != nil && p.store != nil {

@@ -58,7 +58,7 @@ func (c *Checkpointer) CountUnflushedLogBytes() uint64 {
 }
 
 // releaseLogSpares lets the log return the spare segments that a nearly full disk needs. It may block.
-func (c *Checkpointer) releaseLogSpares() error { return c.config.Log.Truncate(0) }
+func (c *Checkpointer) releaseLogSpares() error { return c.config.Log.ReleaseSpares() }
 
 // RequestCheckpoint calls done once a checkpoint that starts after the call is durable. A node
 // whose log caused one within maxDelay waits that long for the next, so that a request that
@@ -88,7 +88,7 @@ func (c *Checkpointer) StartIfDue() {
 	isDue := growthBytes >= c.dueBytes || growthBytes >= c.dueBytes/2 && c.loop.Store.IsFlushImminent()
 	isLogFull := isDue && (growthBytes >= replayLogFactor*c.dueBytes || !c.config.IsReplaying())
 	isRequested := len(c.requests) > 0 && c.loop.Now >= c.requestsDueAt
-	if c.isRunning || !isLogFull && !isRequested || c.loop.Store.IsFreeingMetadata() {
+	if c.isRunning || !isLogFull && !isRequested {
 		return
 	} else if isLogFull {
 		c.logFilledAt = c.loop.Now

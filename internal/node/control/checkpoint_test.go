@@ -15,9 +15,6 @@ import (
 
 func TestReplayPostponesACheckpointUpToALimit(t *testing.T) {
 	const logBytes = 64 << 10
-	store, err := mvcc.Open(mvcc.Options{Directory: "store", FS: vfs.NewMem()})
-	testcheck.RequireNoError(t, err)
-	defer store.Close()
 	for _, test := range []struct {
 		appendedBytes             int
 		isReplaying, expectsStart bool
@@ -27,7 +24,7 @@ func TestReplayPostponesACheckpointUpToALimit(t *testing.T) {
 		log, err := raftlog.Open(raftlog.Options{Directory: "log", FS: vfs.NewMem()}, func([]byte) error { return nil })
 		testcheck.RequireNoError(t, err)
 		hasStarted := false
-		loop := &Loop{Context: eventlooptest.New(t).Context, Store: store, PostToHosts: func(func(*replica.Host)) { hasStarted = true }}
+		loop := &Loop{Context: eventlooptest.New(t).Context, PostToHosts: func(func(*replica.Host)) { hasStarted = true }}
 		c := NewCheckpointer(loop, CheckpointConfig{Log: log, LogBytes: logBytes, StartPosition: log.GetEndPosition(), IsReplaying: func() bool { return test.isReplaying }})
 		log.Append(make([]byte, test.appendedBytes))
 		if c.StartIfDue(); hasStarted != test.expectsStart {

@@ -14,15 +14,11 @@ import (
 
 const (
 	diskCheckInterval = 200 * time.Millisecond
-	// refreshInterval separates the checkpoints that only update diskSpace.checkpointBytes.
-	refreshInterval = time.Second
 	// logWorkingSpaceBytes covers the segments that the log writes in full ahead of
 	// their use, whose size does not depend on the store's write buffer.
 	logWorkingSpaceBytes = 2 * raftlog.DefaultSegmentBytes
 	// maxCopyCount is how often the store may write an unflushed byte: as a lock in a checkpoint, and as a row.
 	maxCopyCount = 2
-	// appendSpaceFactor adds the log, to which a checkpoint appends an unapplied entry again.
-	appendSpaceFactor = maxCopyCount + 2
 	// minCheckpointBytes keeps a node whose disk stays full from writing one checkpoint after another.
 	minCheckpointBytes = 256 << 10
 	// maxMarginBytes covers the deletes that arrive until the leaseholders know of a critical disk.
@@ -42,7 +38,7 @@ type DiskMonitor struct {
 	readDiskUsage               func() (vfs.DiskUsage, error)
 	freeBytes                   atomic.Uint64
 	isChecking, isCheckpointing bool
-	nextCheckAt, nextRefreshAt  time.Duration
+	nextCheckAt                 time.Duration
 	// maxUnflushedBytes in the log start a check before nextCheckAt.
 	maxUnflushedBytes uint64
 	// spacePressure and maxGroupLockBytes are the results of the latest check.
@@ -56,11 +52,6 @@ type diskSpace struct {
 	freeBytes, reservedBytes uint64
 	// unflushedBytes are accepted, but not yet in the store's tables.
 	unflushedBytes uint64
-	// checkpointBytes are in the tables, and the next checkpoints may write them again, as locks or as rows.
-	// The merge that frees the old ones copies one at a time, of up to maxCheckpointBytes.
-	checkpointBytes, maxCheckpointBytes uint64
-	// isBlockingGroup is as in replica.DiskBudget.
-	isBlockingGroup bool
 	// growthBytes are stored beyond the storedBaseline. They are deletions and outcomes, which expire.
 	growthBytes uint64
 }
@@ -103,14 +94,10 @@ func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 		return err
 	}, func() {
 		m.isChecking = false
-		checkpointBytes, maxCheckpointBytes := m.registry.DiskBudget.MeasureAllCheckpoints()
 		m.observeDiskSpace(checkpointer, diskSpace{
-			freeBytes:          usage.AvailBytes,
-			reservedBytes:      computeReservedBytes(m.loop.Store.GetWorkingSpaceBytes(), usage.TotalBytes),
-			unflushedBytes:     max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes()),
-			checkpointBytes:    checkpointBytes,
-			maxCheckpointBytes: maxCheckpointBytes,
-			isBlockingGroup:    m.registry.DiskBudget.IsBlockingGroup(m.loop.Now),
+			freeBytes:      usage.AvailBytes,
+			reservedBytes:  computeReservedBytes(m.loop.Store.GetWorkingSpaceBytes(), usage.TotalBytes),
+			unflushedBytes: max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes()),
 		})
 	})
 }
@@ -133,17 +120,17 @@ func computeReservedBytes(storeWorkingSpaceBytes, totalBytes uint64) uint64 {
 }
 
 // computePressure reports a backlog to keep half of the reserve free for merges. That postpones only
-// large writes, so the disk is also full once a flush would leave just an eighth, or if held locks alone keep the backlog. A full disk
+// large writes, so the disk is also full once a flush would leave just an eighth. A full disk
 // has space again only at a quarter above the reserve, so that the state does not change with every flush.
 func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure) {
-	minFreeBytes := max(s.reservedBytes, s.reservedBytes/8+s.unflushedBytes, s.reservedBytes/2+s.checkpointBytes+s.maxCheckpointBytes)
+	minFreeBytes := max(s.reservedBytes, s.reservedBytes/8+s.unflushedBytes)
 	if wasFull {
 		minFreeBytes += s.reservedBytes / 4
 	}
-	if s.freeBytes < minFreeBytes || s.isBlockingGroup {
+	if s.freeBytes < minFreeBytes {
 		pressure |= wire.PressureDiskFull
 	}
-	if s.freeBytes <= s.reservedBytes/2+s.countPendingBytes() || s.computeMaxAppendedBytes() == 0 {
+	if s.freeBytes <= s.reservedBytes/2+maxCopyCount*s.unflushedBytes {
 		pressure |= wire.PressureBacklog
 	}
 	// Deletes may use half of the space above the margin and other commits a quarter, whatever has filled the rest of the disk.
@@ -159,23 +146,6 @@ func (s diskSpace) computePressure(wasFull bool) (pressure wire.StoragePressure)
 	}
 }
 
-// countPendingBytes returns what the store may write without another entry.
-func (s diskSpace) countPendingBytes() uint64 {
-	return maxCopyCount*s.unflushedBytes + s.checkpointBytes + s.maxCheckpointBytes
-}
-
-// computeMaxAppendedBytes returns the size of the entries that the node may append until its next check. Unflushed
-// locks count once more, because their checkpoint may also raise maxCheckpointBytes.
-func (s diskSpace) computeMaxAppendedBytes() uint64 {
-	return (s.freeBytes - min(s.freeBytes, s.countPendingBytes()+s.unflushedBytes)) / appendSpaceFactor
-}
-
-// computeMaxAwaitedBytes leaves no space for a merge, because a replica can postpone its checkpoint instead.
-func (s diskSpace) computeMaxAwaitedBytes() uint64 {
-	s.maxCheckpointBytes = 0
-	return s.computeMaxAppendedBytes()
-}
-
 func (s diskSpace) getMarginBytes() uint64 { return min(s.reservedBytes/16, maxMarginBytes) }
 
 func (s diskSpace) computeMaxGroupLockBytes(groupCount int) uint32 {
@@ -188,7 +158,6 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	wasFull := m.spacePressure.IsDiskFull()
 	m.spacePressure, m.maxGroupLockBytes = space.computePressure(wasFull), space.computeMaxGroupLockBytes(m.registry.CountReplicas())
 	m.freeBytes.Store(space.freeBytes)
-	m.registry.DiskBudget.SetAppendLimit(space.computeMaxAppendedBytes(), space.computeMaxAwaitedBytes())
 	m.publishPressure()
 	m.loop.Store.ReportFreeBytes(space.freeBytes)
 	m.loop.Store.SetSpaceUrgent(m.spacePressure != wire.PressureNone)
@@ -206,17 +175,8 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	} else if m.spacePressure.ShouldSuspendAppends() {
 		needsFlush = true
 	}
-	if !m.isCheckpointing && (needsFlush || m.shouldRefreshCheckpoints(space)) {
+	if needsFlush && !m.isCheckpointing {
 		m.isCheckpointing = true
 		checkpointer.RequestCheckpoint(0, func() { m.isCheckpointing = false })
 	}
-}
-
-// shouldRefreshCheckpoints reports that the checkpoints add to the pressure with locks that may have been released. An abort adds too little to the log to start one.
-func (m *DiskMonitor) shouldRefreshCheckpoints(space diskSpace) bool {
-	if m.spacePressure == wire.PressureNone || space.checkpointBytes < m.maxUnflushedBytes || m.loop.Now < m.nextRefreshAt {
-		return false
-	}
-	m.nextRefreshAt = m.loop.Now + refreshInterval
-	return m.registry.DiskBudget.TakeChangeFlag()
 }

@@ -77,25 +77,3 @@ func TestGrowthOfTheLogStartsADiskCheck(t *testing.T) {
 		}
 	}
 }
-
-func TestHeldLocksCanExhaustADisk(t *testing.T) {
-	for checkpointBytes, expected := range map[uint64]wire.StoragePressure{300: wire.PressureNone, 400: wire.PressureDiskExhausted} {
-		if pressure := (diskSpace{freeBytes: 500, reservedBytes: 240, checkpointBytes: checkpointBytes}).computePressure(false); pressure != expected {
-			t.Errorf("checkpoint_bytes=%d: pressure=%d, expected %d", checkpointBytes, pressure, expected)
-		}
-	}
-}
-
-// Only a backlog starts the checkpoint that makes space for appends again.
-func TestDiskWithoutSpaceForAppendsReportsABacklog(t *testing.T) {
-	space := diskSpace{freeBytes: 900, reservedBytes: 240, unflushedBytes: 300}
-	if maxBytes, pressure := space.computeMaxAppendedBytes(), space.computePressure(false); maxBytes != 0 || pressure != wire.PressureBacklog {
-		t.Errorf("max_appended_bytes=%d and pressure=%d", maxBytes, pressure)
-	}
-}
-
-func TestDiskThatBlocksAGroupIsFull(t *testing.T) {
-	if pressure := (diskSpace{freeBytes: 500, reservedBytes: 240, isBlockingGroup: true}).computePressure(false); pressure != wire.PressureDiskFull {
-		t.Errorf("pressure=%d", pressure)
-	}
-}

@@ -6,7 +6,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
-	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
 
@@ -144,9 +143,6 @@ func (r *Replica) appendMarkedRecord(entries []wire.RaftEntry, hasFilledRowGaps 
 	if len(entries) > 0 {
 		record.firstIndex = entries[0].Index
 	}
-	if !r.needsCheckpoint {
-		r.getDiskBudget().isUnchanged.Store(false)
-	}
 	r.logPosition, r.needsCheckpoint = r.host.config.AppendLog(r.host.encode(record)), true
 	record.entries = nil
 }
@@ -177,12 +173,6 @@ func (r *Replica) getCheckpoint() checkpoint {
 // writeCheckpoint adds the checkpoint to the loop's session, before any later row.
 func (r *Replica) writeCheckpoint() {
 	r.supersedeCheckpoint()
-	r.putCheckpoint(r.host.session, r.host.encode(new(r.getCheckpoint())))
+	r.host.session.PutMetadata(makeCheckpointKey(r.group), r.host.encode(new(r.getCheckpoint())))
 	r.needsCheckpoint = r.log.GetLastIndex() > r.appliedIndex // Only the shared log has those entries.
-}
-
-// putCheckpoint may run on a worker.
-func (r *Replica) putCheckpoint(session *mvcc.Session, encoded []byte) {
-	session.PutMetadata(makeCheckpointKey(r.group), encoded)
-	r.getDiskBudget().setCheckpointBytes(r.group, len(encoded))
 }

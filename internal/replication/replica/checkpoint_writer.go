@@ -2,10 +2,8 @@ package replica
 
 import (
 	"sync"
-	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
-	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
@@ -13,20 +11,10 @@ import (
 // checkpointBytesPerPass bounds how long capturing checkpoints delays other events.
 const checkpointBytesPerPass = 16 << 10
 
-// A large checkpoint is postponed unless it fits the disk beside the merge that frees its predecessor, because its locks may be
-// released soon. The log grows meanwhile, so from maxCheckpointPostponementCount on, it only has to fit by itself.
-const (
-	checkpointRetryInterval        = time.Second
-	maxCheckpointPostponementCount = 60
-)
-
 // pendingCheckpoint was captured on the loop, and is encoded and stored by a worker.
 type pendingCheckpoint struct {
 	checkpoint
 	replica *Replica
-	// copyCount copies must fit the disk. The worker otherwise sets isPostponed.
-	copyCount   int
-	isPostponed bool
 	// mutex orders the worker's write before a later one of the loop, or cancels it.
 	mutex        sync.Mutex
 	isSuperseded bool
@@ -45,12 +33,8 @@ func (r *Replica) supersedeCheckpoint() {
 func (p *pendingCheckpoint) storeUnlessSuperseded(session *mvcc.Session, encoded []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch {
-	case p.isSuperseded:
-	case p.replica.group != kv.SystemGroupID && len(encoded) > maxCatchUpWindowBytes && !p.replica.host.config.Store.HasSpaceFor(uint64(p.copyCount*len(encoded))):
-		p.isPostponed = true
-	default:
-		p.replica.putCheckpoint(session, encoded)
+	if !p.isSuperseded {
+		session.PutMetadata(makeCheckpointKey(p.replica.group), encoded)
 		session.Commit()
 	}
 }
@@ -72,9 +56,6 @@ func (h *Host) continueCheckpoint() {
 	if h.isStoringCheckpoints {
 		return
 	}
-	if len(h.postponedCheckpoints) > 0 && h.context.Now >= h.checkpointRetryAt {
-		h.checkpointQueue, h.postponedCheckpoints = append(h.checkpointQueue, h.postponedCheckpoints...), nil
-	}
 	var captured []*pendingCheckpoint
 	for byteCount := 0; len(h.checkpointQueue) > 0 && byteCount < checkpointBytesPerPass; {
 		r := h.checkpointQueue[0]
@@ -84,21 +65,16 @@ func (h *Host) continueCheckpoint() {
 		}
 		r.trimTermBoundaries()
 		pending := &pendingCheckpoint{checkpoint: r.getCheckpoint(), replica: r}
-		if pending.copyCount = 2; r.checkpointPostponementCount >= maxCheckpointPostponementCount {
-			pending.copyCount = 1
-		}
 		pending.state, pending.capture = nil, r.state.CaptureState()
 		r.pendingCheckpoint, r.needsCheckpoint = pending, false
 		captured, byteCount = append(captured, pending), byteCount+pending.capture.CountCopiedBytes()
-		if unapplied := r.log.GetEntriesAfter(r.appliedIndex); len(unapplied) > 0 && r.checkpointPostponementCount > 0 {
-			r.needsCheckpoint = true // The first attempt has appended them.
-		} else if len(unapplied) > 0 {
+		if unapplied := r.log.GetEntriesAfter(r.appliedIndex); len(unapplied) > 0 {
 			r.appendRecord(unapplied)
 		}
 	}
 	if len(captured) > 0 {
 		h.storeCheckpoints(captured)
-	} else if done := h.onCheckpointed; done != nil && len(h.postponedCheckpoints) == 0 {
+	} else if done := h.onCheckpointed; done != nil {
 		h.onCheckpointed, h.checkpointQueue = nil, nil
 		done()
 	}
@@ -116,21 +92,10 @@ func (h *Host) storeCheckpoints(captured []*pendingCheckpoint) {
 	}, func() {
 		for _, pending := range captured {
 			pending.capture.ReleaseCapture()
-			if pending.replica.pendingCheckpoint = nil; pending.isPostponed {
-				h.postponeCheckpoint(pending.replica)
-			} else {
-				pending.replica.checkpointPostponementCount = 0
-			}
+			pending.replica.pendingCheckpoint = nil
 		}
 		if h.isStoringCheckpoints = false; cap(h.checkpointBuffer) > maxRetainedBufferBytes {
 			h.checkpointBuffer = nil
 		}
 	})
-}
-
-// postponeCheckpoint also flushes the store, because the other replicas' checkpoints may free space.
-func (h *Host) postponeCheckpoint(r *Replica) {
-	r.checkpointPostponementCount++
-	h.postponedCheckpoints, h.checkpointRetryAt = append(h.postponedCheckpoints, r), h.context.Now+checkpointRetryInterval
-	h.runAfterFlush(func() {})
 }

@@ -19,7 +19,7 @@ func TestWorkerDoesNotOverwriteALaterCheckpoint(t *testing.T) {
 	defer func() { testcheck.RequireNoError(t, store.Close()) }()
 	var runWorker func()
 	context := &eventloop.Context{Metrics: metrics.New(), RunInBackground: func(work, done func()) { runWorker = func() { work(); done() } }}
-	host := NewHost(Config{Store: store, Registry: NewRegistry(nil), Services: &leaseholder.Services{Context: context}})
+	host := NewHost(Config{Store: store, Services: &leaseholder.Services{Context: context}})
 	defer host.Close()
 	initial := makeCheckpoint()
 	r := &Replica{host: host, context: context, state: initial.state, membership: initial.membership}

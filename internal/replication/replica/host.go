@@ -86,10 +86,8 @@ type Host struct {
 	hasDiscontinuity      bool
 	unsyncedConfirmations []unsyncedConfirmation
 
-	checkpointQueue      []*Replica
-	postponedCheckpoints []*Replica
-	checkpointRetryAt    time.Duration
-	onCheckpointed       func()
+	checkpointQueue []*Replica
+	onCheckpointed  func()
 	// checkpointBuffer belongs to the worker while isStoringCheckpoints is set.
 	checkpointBuffer     []byte
 	isStoringCheckpoints bool
@@ -307,8 +305,7 @@ func (h *Host) ReportUnreachable(node kv.NodeID) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (h *Host) IsIdle() bool {
-	return len(h.active) == 0 && len(h.snapshots.running) == 0 && len(h.snapshots.fetches) == 0 && len(h.postponedCheckpoints) == 0 &&
-		h.logPool.CountBytes() <= h.config.RetainedLogBytes
+	return len(h.active) == 0 && len(h.snapshots.running) == 0 && len(h.snapshots.fetches) == 0 && h.logPool.CountBytes() <= h.config.RetainedLogBytes
 }
 
 // Tick runs the timers of the active replicas.

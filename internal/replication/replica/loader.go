@@ -39,7 +39,6 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 		}
 		r.id, r.term, r.vote, r.logEpoch, r.commitIndex = stored.id, stored.term, stored.vote, stored.logEpoch, stored.appliedIndex
 		r.termBoundaries = stored.termBoundaries
-		r.getDiskBudget().setCheckpointBytes(group, len(value))
 		r.restoreAppliedState(stored.appliedState)
 		r.restoreRetainedEntries(stored.retained)
 		r.setRowGaps(stored.rowGaps, stored.bases)

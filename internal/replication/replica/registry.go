@@ -12,7 +12,6 @@ import (
 // Registry holds the groups that have a replica on any loop of a node. Their
 // rows share one store, and a handover passes rows from one replica to another.
 type Registry struct {
-	DiskBudget   DiskBudget
 	getDirectory func() *directory.Directory
 	// mutex also orders the clearing of spans before the rows of a new replica.
 	mutex  sync.Mutex
@@ -32,7 +31,6 @@ func (g *Registry) setHosted(group kv.GroupID, isHosted bool) {
 		g.groups[group] = true
 	} else {
 		delete(g.groups, group)
-		g.DiskBudget.setCheckpointBytes(group, 0)
 		g.serial.Add(1)
 	}
 }

@@ -65,8 +65,6 @@ type Replica struct {
 	// needsCheckpoint is set while the shared log has records that the store lacks.
 	needsCheckpoint   bool
 	pendingCheckpoint *pendingCheckpoint
-	// checkpointPostponementCount is nonzero while the running checkpoint lacks space for this replica.
-	checkpointPostponementCount int
 
 	election
 	// confirmation is set from a restart until the log is known to have every entry
@@ -91,11 +89,10 @@ type Replica struct {
 	leaseholder *leaseholder.Leaseholder
 	receiver    snapshotReceiver
 	// rowGaps is set from the installation of a snapshot's state until its rows have arrived.
-	rowGaps      *rowGaps
-	directAcks   directAcks
-	probes       []probe
-	replacement  replacement
-	spaceRefusal spaceRefusal
+	rowGaps     *rowGaps
+	directAcks  directAcks
+	probes      []probe
+	replacement replacement
 	// unlistedPeer sent the latest wire.MembershipQuery.
 	unlistedPeer kv.ReplicaID
 
@@ -223,7 +220,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 			return
 		}
 	case raftpb.MsgApp:
-		if r.detectContradiction(message) || !r.admitAppend(message) {
+		if r.detectContradiction(message) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -299,7 +296,6 @@ func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) 
 			panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))
 		}
 	}
-	r.getDiskBudget().recordAppend(len(data))
 	r.leadership.lastIndex++
 	r.countExcessLogBytes(len(data) + memorylog.EntryOverheadBytes)
 	r.queueAcknowledgements(r.leadership.lastIndex, acknowledgements)

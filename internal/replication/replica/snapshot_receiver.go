@@ -68,7 +68,7 @@ func (r *Replica) handleSnapshotOffer(offer *wire.SnapshotChunk) {
 
 func (r *Replica) handleStateChunk(chunk *wire.SnapshotChunk) {
 	s := &r.receiver
-	if !r.admitState(len(s.encodedState) + len(chunk.Data)) {
+	if r.exceedsFreeSpace(len(s.encodedState) + len(chunk.Data)) {
 		s.encodedState = nil
 		s.stateFetch.endStream(false)
 		return

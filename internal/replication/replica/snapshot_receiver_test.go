@@ -23,7 +23,7 @@ func TestCheckpointAfterTheRowsOfASnapshotKeepsTheUnappliedEntries(t *testing.T)
 	defer func() { testcheck.RequireNoError(t, store.Close()) }()
 	var record logRecord
 	context := &eventloop.Context{Metrics: metrics.New(), RunInBackground: func(func(), func()) {}}
-	host := NewHost(Config{Store: store, Registry: NewRegistry(nil), Services: &leaseholder.Services{Context: context}, AppendLog: func(encoded []byte) raftlog.Position {
+	host := NewHost(Config{Store: store, Services: &leaseholder.Services{Context: context}, AppendLog: func(encoded []byte) raftlog.Position {
 		testcheck.RequireNoError(t, codec.Decode(encoded, &record))
 		return 1
 	}})

@@ -21,12 +21,9 @@ func (r *Replica) getStoragePressure(id kv.ReplicaID) wire.StoragePressure {
 
 // FindStoragePressure implements leaseholder.Replica.
 func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.NodeID) {
-	if r.getDiskBudget().isAppendLimitReached(false) {
-		highest, node = wire.PressureBacklog, r.id.Node()
-	}
 	hasPressure := func(f *follower) bool { return r.getStoragePressure(f.id) != wire.PressureNone }
 	if r.getStoragePressure(r.id) == wire.PressureNone && !slices.ContainsFunc(r.leadership.followers, hasPressure) {
-		return highest, node
+		return wire.PressureNone, 0
 	}
 	r.updateSuspensions()
 	hasSpace := r.HasSpaceForPuts()
@@ -141,6 +138,11 @@ func (r *Replica) isWithheld(message *wire.Raft) bool {
 // lacksSpaceForState reports that a new replica must not receive its snapshot yet.
 func (r *Replica) lacksSpaceForState() bool {
 	return !r.membership.hasVote(r.id) && r.getStoragePressure(r.id).IsDiskFull()
+}
+
+// exceedsFreeSpace reports that the held locks of a state with stateBytes could fill the disk, which would end the node.
+func (r *Replica) exceedsFreeSpace(stateBytes int) bool {
+	return stateBytes > maxCatchUpWindowBytes && !r.host.config.Store.HasSpaceForCheckpoint(stateBytes)
 }
 
 // lacksSpaceForRows reports that the replica must keep its row gaps for now.

@@ -14,6 +14,9 @@ const maxWorkingBuffers = minRunsPerTier * 3 / 2
 // freeBytesPerTableByte leaves room for a flush beside a merge.
 const freeBytesPerTableByte = 8
 
+// checkpointCopyCount covers a checkpoint, its successor, and the output of the merge that frees the first.
+const checkpointCopyCount = 3
+
 // minFittedTableBytes keeps the parity of a table below a tenth of it.
 const minFittedTableBytes = 512 << 10
 
@@ -45,24 +48,13 @@ func (s *Store) CountBufferedBytes() uint64 {
 
 // ReportFreeBytes takes a periodic measurement of the disk.
 func (s *Store) ReportFreeBytes(freeBytes uint64) {
-	s.reportedFreeBytes.Store(freeBytes)
 	s.maxFlushedBytes.Store(max(s.counters.flushedBytes.Load()+freeBytes, 1))
 }
 
-// HasSpaceFor reports whether byteCount fits the disk beside all earlier writes. It only loads atomics.
-func (s *Store) HasSpaceFor(byteCount uint64) bool {
+// HasSpaceForCheckpoint reports whether metadata of byteCount fits the disk beside all earlier writes. It only loads atomics.
+func (s *Store) HasSpaceForCheckpoint(byteCount int) bool {
 	maxBytes := s.maxFlushedBytes.Load()
-	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+byteCount+minMergeFreeBytes <= maxBytes
-}
-
-// IsFreeingMetadata reports that merges are removing replaced metadata, which more checkpoints
-// could add faster until the disk is full. It does not block.
-func (s *Store) IsFreeingMetadata() bool {
-	return s.merger.isRunning.Load() && s.hasExcessMetadata(s.getLayout())
-}
-
-func (s *Store) hasExcessMetadata(l *tableLayout) bool {
-	return s.isSpaceUrgent.Load() && uint64(l.partitions[metadataPartition].overlapBytes) > s.reportedFreeBytes.Load()/freeBytesPerTableByte
+	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+checkpointCopyCount*uint64(byteCount)+minMergeFreeBytes <= maxBytes
 }
 
 // HasUnflushedClears reports whether a flush would let merges free the rows that ClearSpans has removed.

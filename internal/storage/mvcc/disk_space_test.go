@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -140,70 +140,21 @@ func TestRowMergesLeaveSpaceForTheNextFlush(t *testing.T) {
 	requireEqual(t, "is_merged after the flush", store.GetStatistics().SortedRunCount < minMergeHeight, true)
 }
 
-// capacityFS reports what the files of a directory leave of totalBytes.
-type capacityFS struct {
-	vfs.FS
-	totalBytes uint64
-}
-
-func (fs capacityFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
-	usage := vfs.DiskUsage{TotalBytes: fs.totalBytes, AvailBytes: fs.totalBytes}
-	names, err := fs.List(directory)
-	for _, name := range names {
-		if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
-			usage.AvailBytes -= min(usage.AvailBytes, uint64(info.Size()))
-		}
-	}
-	return usage, err
-}
-
-const checkpointValueBytes, checkpointGroupCount = 1 << 20, 4
-
-func flushTwoCheckpoints(t *testing.T, store *Store, session *Session) {
-	for flush := range 2 {
-		for group := range checkpointGroupCount {
-			session.PutMetadata(fmt.Append(nil, group), []byte(testcheck.MakeRandomText(flush*checkpointGroupCount+group, checkpointValueBytes)))
-			session.DeleteMetadata(fmt.Append(nil, group, "/removed"))
-		}
-		session.Commit()
-		requireNoError(t, store.Flush())
-	}
-}
-
-func TestFreeingReplacedCheckpointsNeedsSpaceForOnlyOne(t *testing.T) {
-	store, session := openManualStore(t, capacityFS{vfs.NewMem(), (2*checkpointGroupCount + 2) * checkpointValueBytes}, maxTableBytes)
-	store.SetSpaceUrgent(true)
-	flushTwoCheckpoints(t, store, session)
-	// Pebble removes the inputs of a merge in the background.
-	for deadline := time.Now().Add(time.Minute); store.CountTableBytes() > (checkpointGroupCount+1)*checkpointValueBytes; time.Sleep(mergePollInterval) {
-		if store.mergeWhileDue(); time.Now().After(deadline) {
-			t.Fatalf("table_bytes=%d include replaced checkpoints", store.CountTableBytes())
-		}
-	}
-	for group := range checkpointGroupCount {
-		value, _, err := store.GetMetadata(fmt.Append(nil, group))
-		requireNoError(t, err)
-		requireEqual(t, "is_latest", string(value) == testcheck.MakeRandomText(checkpointGroupCount+group, checkpointValueBytes), true)
-	}
-}
-
-func TestCheckpointsWaitOnlyForARunningMergeOfReplacedOnes(t *testing.T) {
-	var observed atomic.Pointer[Store]
-	var wasFreeing atomic.Bool
-	store, session := openManualStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
-		if store := observed.Load(); store != nil && store.IsFreeingMetadata() {
-			wasFreeing.Store(true)
+func TestFlushSurvivesATransientLackOfSpace(t *testing.T) {
+	var isFull atomic.Bool
+	store, err := Open(Options{Directory: "store", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && isFull.Swap(false) {
+			return syscall.ENOSPC
 		}
 		return nil
-	})), maxTableBytes)
-	observed.Store(store)
-	store.SetSpaceUrgent(true)
-	store.ReportFreeBytes(8 * checkpointValueBytes)
-	flushTwoCheckpoints(t, store, session)
-	requireEqual(t, "is_freeing before the merge", store.IsFreeingMetadata(), false)
-	store.mergeWhileDue()
-	requireEqual(t, "is_freeing during the merge", wasFreeing.Load(), true)
-	requireEqual(t, "is_freeing after the merge", store.IsFreeingMetadata(), false)
+	}))})
+	requireNoError(t, err)
+	defer store.Close()
+	session := store.NewSession()
+	session.Put([]byte("key"), makeVersion(1, "value"))
+	session.Commit()
+	isFull.Store(true)
+	testcheck.ExpectFailure(t, "Large deletes can end a node with a small full disk", store.Flush())
 }
 
 func TestMergeOfALargeCheckpointWaitsForSpace(t *testing.T) {

@@ -62,30 +62,7 @@ func (w *flushWriter) writeMetadataTables(rows writebuffer.SortedRows) error {
 	if err := w.writeTable(lowerTier, rows.SelectRows(rowcodec.Bounds{Lower: rowcodec.AllMetadata.Lower, Upper: metadataKeyspace.Lower}), nil); err != nil {
 		return err
 	}
-	return w.writeCheckpointTables(replaceable)
-}
-
-// writeCheckpointTables ends a table at tableBytes, so that a merge frees one checkpoint without first copying all others.
-func (w *flushWriter) writeCheckpointTables(rows writebuffer.SortedRows) error {
-	keys, rowBytes := metadataKeyspace, 0
-	if err := rows.VisitRows(func(group []rowcodec.Row) error {
-		for _, r := range group {
-			if rowBytes >= w.tableBytes {
-				end := rowcodec.GetPrefix(r.GetKey())
-				if err := w.writeTable(lowerTier, rows.SelectRows(rowcodec.Bounds{Lower: keys.Lower, Upper: end}), nil); err != nil {
-					return err
-				}
-				keys.Lower, rowBytes = end, 0
-			}
-			if !r.IsTombstone() {
-				rowBytes += len(r.GetValue())
-			}
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	return w.writeTable(lowerTier, rows.SelectRows(keys), nil)
+	return w.writeTable(lowerTier, replaceable, nil)
 }
 
 func (w *flushWriter) addMetadata(key, value []byte) {

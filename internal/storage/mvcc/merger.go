@@ -20,8 +20,6 @@ type merger struct {
 	deletionMutex sync.Mutex
 	// isOutOfSpace is set if the latest merge discarded an output that would not fit the disk.
 	isOutOfSpace atomic.Bool
-	// isRunning is set until no further merge is due or possible.
-	isRunning atomic.Bool
 
 	// mutex serializes merges and guards the fields below.
 	mutex sync.Mutex
@@ -48,8 +46,6 @@ func (s *Store) requestMerges() {
 }
 
 func (s *Store) mergeWhileDue() {
-	s.merger.isRunning.Store(true)
-	defer s.merger.isRunning.Store(false)
 	for hasMerged := !s.hasLostRows; hasMerged && s.latch.GetContext().Err() == nil; {
 		var err error
 		hasMerged, err = s.mergeOnce()
@@ -74,7 +70,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	s.counters.garbageBytes.Store(uint64(garbage.byteCount))
 	s.counters.rowCount.Store(&garbage.storedRowCount)
 	rates, totalRate := s.listMergeRates(layout)
-	if totalRate > 0 && (s.lacksSpaceForRowMerges() || s.hasExcessMetadata(layout)) {
+	if totalRate > 0 && s.lacksSpaceForRowMerges() {
 		rates, totalRate = [sourceCount]float64{metadataPartition: rates[metadataPartition]}, rates[metadataPartition]
 	}
 	if totalRate == 0 || s.wouldExhaustDisk() {

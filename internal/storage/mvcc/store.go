@@ -61,8 +61,6 @@ type Store struct {
 
 	// maxFlushedBytes is the value of counters.flushedBytes that would fill the disk, or zero before ReportFreeBytes.
 	maxFlushedBytes atomic.Uint64
-	// reportedFreeBytes is the latest argument of ReportFreeBytes.
-	reportedFreeBytes atomic.Uint64
 
 	hasLostRows bool
 	isScrubbing atomic.Bool

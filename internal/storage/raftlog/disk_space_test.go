@@ -40,3 +40,19 @@ func TestNearlyFullDiskGetsTheSpareSegmentsAndNoNewOne(t *testing.T) {
 		t.Fatal("is_damaged=true after a clean close")
 	}
 }
+
+func TestReleaseSparesKeepsOneAtAnyFreeSpace(t *testing.T) {
+	fs := vfs.NewMem()
+	f := openFixture(t, fs)
+	const batchesPerSegment = testSegmentBytes / blockBytes
+	records := f.writeBatches(10 * batchesPerSegment)[9*batchesPerSegment:]
+	requireNoError(t, f.Truncate(f.GetEndPosition()))
+	requireNoError(t, f.ReleaseSpares())
+	numbers, err := f.segments.directory.listSegments()
+	if requireNoError(t, err); len(numbers) != 2 {
+		t.Fatalf("segment_numbers=%v, expected the active segment and one spare", numbers)
+	}
+	records = append(records, f.writeBatches(2*batchesPerSegment)...)
+	requireNoError(t, f.Close())
+	requireRecords(t, openFixture(t, fs).replayed, records)
+}

@@ -217,14 +217,13 @@ func (s *segmentSet) replaceSegments(removedCount int, spares []*segment) error 
 	return nil
 }
 
-// truncate recycles or removes the segments whose records all end at or below before.
-func (s *segmentSet) truncate(before Position) error {
+// truncate recycles or removes the segments whose records all end at or below before. It keeps up to spareCount spares.
+func (s *segmentSet) truncate(before Position, spareCount int) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	if s.closed.Load() {
 		return ErrClosed
 	}
-	spareCount := s.limitSpareCount()
 	recycled, obsolete := s.selectReleased(before, spareCount)
 	releasedCount := len(recycled) + len(obsolete)
 	if obsolete = append(obsolete, s.detachSpares(spareCount)...); len(recycled)+len(obsolete) == 0 {

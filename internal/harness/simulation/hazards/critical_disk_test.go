@@ -237,3 +237,21 @@ func TestExhaustedVoterInstallsNoStateThatWouldFillItsDisk(t *testing.T) {
 	s.setFreeDiskBytes(0, exhausted)
 	writer.submitCommit().requireCommit()
 }
+
+func TestGroupCommitsWithAVoterThatCannotHoldItsLocks(t *testing.T) {
+	s := startScript(t)
+	_, exhausted, other := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(6<<20, exhausted)
+	writer := s.beginTransaction(s.coordinator, bob).submitWrites(makePuts(bob, 8, testcheck.MakeRandomText(1, 100<<10))...)
+	s.runFor(quietPeriod)
+	crashHosts(other)
+	writer.submitRollback()
+	s.runFor(2 * stepTimeout)
+	var violation error
+	if lockCount := s.awaitLeaseholder(bob).LockCount; lockCount > 0 {
+		violation = fmt.Errorf("lock_count=%d after the rollback", lockCount)
+	}
+	s.setFreeDiskBytes(0, exhausted)
+	s.awaitLockCount(bob, 0)
+	testcheck.ExpectFailure(t, "A group waits for a voter without space for its locks", violation)
+}

@@ -1,0 +1,13 @@
+# Spare log segments kept disks full
+
+Found by a model that wrote none of the code, testing storage.
+
+**Symptom.** After eight transactions of 14 MB had rolled back, three nodes with 1 MiB of data refused every put. Their logs had grown from 32 to 81 MiB.
+
+**Cause.** A full node removed only the spare segments above half of its free space, and the rest kept it below the threshold for resuming.
+
+**Fix.** A full node keeps one spare.
+
+**Test.** `TestReleaseSparesKeepsOneAtAnyFreeSpace` fails with the earlier limit.
+
+**Cost.** A full node that keeps replicating writes new segments instead of reusing them.
