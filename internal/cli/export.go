@@ -57,7 +57,7 @@ standard output. FILE appears only once it is complete.`,
 		}}
 		var totals bulk.Totals
 		export := func(output io.Writer) error {
-			options.Output = output
+			options.Output = &interruptibleWriter{ctx: command.Context(), output: output} // A write to a file can block too.
 			progress := newProgressDisplay(command.ErrOrStderr())
 			if isTerminal(output) {
 				progress = &progressDisplay{}
