@@ -70,3 +70,9 @@ a disk with less than 4 MiB free, a repair beside two damaged tables, refused de
 ## The manual
 
 Each row of the README's known issues has an `ExpectFailure` call with its title, and each call has its row. All test names in the README and `docs/` exist.
+
+## From 77f4367 to d88907a
+
+These changes were read only in part. 39eb564 undid the append budget and removed its tests, so "Large deletes can end a node with a small full disk" is a known issue again.
+`TestFlushSurvivesATransientLackOfSpace` is back, unchanged. The rows above about a full disk, large appends and large checkpoints no longer apply.
+A full disk now keeps only one spare log segment. Further known issues are a quarantine that must stay, and bursts of large scans.
