@@ -13,3 +13,6 @@
 **Test.** `TestCoordinatorThatIsCutOffFromOneGroupLeavesItsLocksToRecovery` failed before the fix, with 1.8 and 2.7 s. The finder's script exits 0.
 
 **Cost.** Recovery can abort such a commit although the links return within 1.5 s. The error is retryable.
+
+**Open.** A model that tested this fix showed that an open transaction whose read waits for such a group still keeps its locks for 1.5 to 1.8 s. No fix was tried.
+`TestOpenTransactionOfACutOffCoordinatorLosesItsLocksWithinASecond` is expected to fail.

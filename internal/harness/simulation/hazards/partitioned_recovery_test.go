@@ -6,6 +6,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -99,4 +100,20 @@ func TestFollowerOfADeposedLeaderIsNoRelay(t *testing.T) {
 	requireBelow(s, "latency", read.Completed-read.Submitted, quietPeriod)
 	transfer.requireError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 	requireBelow(s, "latency", transfer.Completed-transfer.Submitted, 2*time.Second)
+}
+
+func TestOpenTransactionOfACutOffCoordinatorLosesItsLocksWithinASecond(t *testing.T) {
+	s := startScript(t)
+	open := s.beginTransaction(s.coordinator, alice).submitWrites(makePut(alice, "1"))
+	s.awaitLockCount(alice, 1)
+	first, second, third := s.getInitialMembers(bob)
+	s.partitionHost(s.coordinator, first, second, third)
+	open.submitGet(bob)
+	put := s.submitBatch(s.rival, makePut(alice, "100"))
+	put.requireCommit()
+	var violation error
+	if latency := put.Completed - put.Submitted; latency > time.Second {
+		violation = fmt.Errorf("the put has latency=%v, expected at most 1s", latency)
+	}
+	testcheck.ExpectFailure(t, "An open transaction of a cut-off coordinator holds its locks for over a second", violation)
 }
