@@ -215,7 +215,9 @@ func (l *Log) GetEndPosition() Position {
 // Truncate releases the records that end at or below before. It recycles whole
 // segments only, so Open may still replay some of them. It blocks on I/O when
 // it releases a segment, and an I/O error makes every later Sync fail.
-func (l *Log) Truncate(before Position) error { return l.truncateSegments(before, l.segments.limitSpareCount()) }
+func (l *Log) Truncate(before Position) error {
+	return l.truncateSegments(before, l.segments.limitSpareCount())
+}
 
 // ReleaseSpares removes all spare segments but one. It blocks and fails like Truncate.
 func (l *Log) ReleaseSpares() error { return l.truncateSegments(0, 1) }
