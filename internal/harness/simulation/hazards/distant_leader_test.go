@@ -1,11 +1,14 @@
 package hazards
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -39,12 +42,14 @@ func TestLeaderWhoseRoundTripsExceedTheLeaseFromItsStartIsReplaced(t *testing.T)
 	requireEqual(q.script, "is_leader_replaced", q.awaitLeaseholder(key).Host != distant, true)
 }
 
-// congestZone raises the delay of the frames that leave zone so slowly that it passes as distance.
-func (s *script) congestZone(zone string, delay time.Duration) {
+func (s *script) congestZone(zone string, delay time.Duration) { s.congestZones(delay, zone) }
+
+// congestZones raises the delay of the frames that leave each of zones so slowly that it passes as distance.
+func (s *script) congestZones(delay time.Duration, zones ...string) {
 	const growthDuration = 25 * time.Second
 	startedAt, network := s.cluster.Now(), s.cluster.Network
 	network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
-		if s.cluster.Hosts[frame.From-1].Zone != zone || s.cluster.Hosts[frame.To-1].Zone == zone {
+		if zone := s.cluster.Hosts[frame.From-1].Zone; !slices.Contains(zones, zone) || s.cluster.Hosts[frame.To-1].Zone == zone {
 			return s.interceptFrame(frame)
 		}
 		fraction := min(float64(s.cluster.Now()-startedAt)/float64(growthDuration), 1)
@@ -87,6 +92,45 @@ func TestFreshReadOutlastsTheLeaseLapsesOfTheLastTwoVoters(t *testing.T) {
 			for range 5 {
 				s.requireSuccess(s.checkRead(bob))
 			}
+		})
+	}
+}
+
+// At 365 ms, a lease is valid for 15 ms of each heartbeat interval. A retry arrives one
+// round trip after the probe that found it valid, which is 15 ms later in that interval.
+func TestLapsingLeaseServesACoordinatorInAnotherZone(t *testing.T) {
+	for name, checkRequest := range map[string]func(*script) error{
+		"get": func(s *script) error { return s.checkRead(bob) },
+		"put": func(s *script) error {
+			put := s.submitBatch(s.observer, makePut(bob, "1"))
+			if s.runFor(stepTimeout); put.Response.GetCommitBatch() == nil {
+				return fmt.Errorf("response=%v after %v, expected a commit", put.Response, stepTimeout)
+			}
+			return nil
+		},
+	} {
+		checkAtRoundTrip := func(t *testing.T, roundTrip time.Duration) error {
+			s := startScript(t)
+			leader, first, second := s.getInitialMembers(bob)
+			requireEqual(s, "is_observer_in_leader_zone", s.observer.Zone == leader.Zone, false)
+			s.congestZones(roundTrip/2, leader.Zone, first.Zone, second.Zone)
+			// The first attempts arrive in five phases of the heartbeat interval.
+			const heartbeatInterval = 50 * time.Millisecond
+			for phase := time.Duration(0); phase < heartbeatInterval; phase += heartbeatInterval / 5 {
+				s.runFor(heartbeatInterval - s.cluster.Now()%heartbeatInterval + phase)
+				if err := checkRequest(s); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		t.Run(name+"/355ms", func(t *testing.T) {
+			if err := checkAtRoundTrip(t, 355*time.Millisecond); err != nil {
+				t.Fatal(err)
+			}
+		})
+		t.Run(name+"/365ms", func(t *testing.T) {
+			testcheck.ExpectFailure(t, "Requests time out at a round trip just below the lease duration", checkAtRoundTrip(t, 365*time.Millisecond))
 		})
 	}
 }
