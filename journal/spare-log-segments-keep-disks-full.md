@@ -12,5 +12,6 @@ Found by a model that wrote none of the code, testing storage.
 
 **Cost.** A full node that keeps replicating writes new segments instead of reusing them.
 
-**Open.** The finder's script still fails, with a store of 68 MiB and a log of 49 MiB. The store probably has the released locks in a checkpoint, because an abort adds too little to the log to start another.
+**Open.** The finder's script still fails, with a store of 68 MiB and a log of 49 MiB. The store has the released locks in a checkpoint, because an abort adds too little to the log to start another.
 The script passed with a build that refreshed such checkpoints, which [was undone](large-deletes-exit-one-full-node.md).
+`TestFullDiskFreesTheLocksOfARolledBackTransaction` is the expected failure.
