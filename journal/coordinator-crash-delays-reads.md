@@ -23,6 +23,6 @@ A fourth run, of 98315f1 beside other work, was also saturated before the kill: 
 | No queue limit | No refusal, and the longest read rises from 551 to 679 ms. It would bring back the timeouts under lasting overload that the limit ended |
 | No limit while the key's oldest pending add is 0.1 to 1 s old | The longer queue refuses 2 to 23 transfers while it drains, in 8 of 12 runs. Under lasting overload the slowest transfer rises from 1.09 to 1.24 s |
 
-Neither is kept.
+Neither is kept. Real runs agree: in both of db3588a on a quiet host, the first failed request was refused by that account's queue. At 89d8f9a, the longest reads of three runs took 1,231, 1,388 and 935 ms, and 0, 24 and 0 requests failed.
 
 **The slow reads are untraced.** No read of those simulations took over 0.7 s, with up to 6 ms between zones, and `TestReadsStallUnderASecondBehind3000StagedTransactions` passes. So the guess is that the machine has too few idle cores for the backlog.
