@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -146,30 +147,50 @@ func TestSilentClientLosesItsReservationsAndCanTakeThemAgain(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var pause sync.Mutex
-			node, key := connectSharedNode(t), newKeyFactory()("a")
-			id, stream := node.createTransactionID(key), connectPausableNode(t, &pause).openMultiplex(t.Context())
-			reserveAsRival := func(timeout time.Duration) error {
-				ctx, cancel := context.WithTimeout(t.Context(), timeout)
-				defer cancel()
-				return getError(runSteps(node.openRawTransact(ctx), makeGetForUpdateStep(key)))
-			}
-			requireNoError(t, exchangeRequest(stream, makeStepRequest(id, makeLongBegin(), makeStep(key))))
-			for index, step := range []*parakvv1.TransactionStep{makeStep(key), makeCommitStep(makePut(key, "written"))} {
-				if reserveAsRival(200*time.Millisecond) == nil {
-					t.Fatalf("step %d did not reserve the key", index+1)
+			// A new leaseholder has no reservations, and a stale transaction loses its own. Contended cores cause both.
+			countLosses := func() uint64 { return countClusterEvents(t, "leader_elected") + countSuspectedCoordinators(t) }
+			const maxAttemptCount = 10
+			for attemptCount := 1; ; attemptCount++ {
+				lossCount := countLosses()
+				err := checkReservationsOfSilentClient(t, makeStep)
+				if err == nil {
+					return
+				} else if countLosses() == lossCount || attemptCount == maxAttemptCount {
+					t.Fatalf("attempt_count=%d: %v", attemptCount, err)
 				}
-				pause.Lock()
-				err := reserveAsRival(time.Minute)
-				pause.Unlock()
-				requireNoError(t, err)
-				request := makeStepRequest(id, nil, step)
-				step.StepNumber = uint32(index + 2)
-				requireNoError(t, exchangeRequest(stream, request))
+				t.Logf("repeating after a lease move or a suspicion: %v", err)
 			}
-			node.requireValue(key, "written")
 		})
 	}
+}
+
+// checkReservationsOfSilentClient returns an error if a rival gets the key while the client is not silent.
+func checkReservationsOfSilentClient(t *testing.T, makeStep func(key []byte) *parakvv1.TransactionStep) error {
+	var pause sync.Mutex
+	node, key := connectSharedNode(t), newKeyFactory()("a")
+	streamContext, closeStream := context.WithCancel(t.Context())
+	defer closeStream()
+	id, stream := node.createTransactionID(key), connectPausableNode(t, &pause).openMultiplex(streamContext)
+	reserveAsRival := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return getError(runSteps(node.openRawTransact(ctx), makeGetForUpdateStep(key)))
+	}
+	requireNoError(t, exchangeRequest(stream, makeStepRequest(id, makeLongBegin(), makeStep(key))))
+	for index, step := range []*parakvv1.TransactionStep{makeStep(key), makeCommitStep(makePut(key, "written"))} {
+		if reserveAsRival(200*time.Millisecond) == nil {
+			return fmt.Errorf("step %d did not reserve the key", index+1)
+		}
+		pause.Lock()
+		err := reserveAsRival(time.Minute)
+		pause.Unlock()
+		requireNoError(t, err)
+		request := makeStepRequest(id, nil, step)
+		step.StepNumber = uint32(index + 2)
+		requireNoError(t, exchangeRequest(stream, request))
+	}
+	node.requireValue(key, "written")
+	return nil
 }
 
 func makeGetForUpdateStep(key []byte) *parakvv1.TransactionStep {

@@ -49,10 +49,14 @@ func (n testNode) countEvents(event string) uint64 {
 	return n.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized).EventCounts[event]
 }
 
-func countSuspectedCoordinators(t *testing.T) (eventCount uint64) {
+func countSuspectedCoordinators(t *testing.T) uint64 {
+	return countClusterEvents(t, "coordinator_suspected")
+}
+
+func countClusterEvents(t *testing.T, event string) (eventCount uint64) {
 	for _, endpoint := range sharedCluster.Endpoints {
 		node := connectNode(t, endpoint)
-		eventCount += node.countEvents("coordinator_suspected")
+		eventCount += node.countEvents(event)
 		node.connection.Close()
 	}
 	return eventCount
