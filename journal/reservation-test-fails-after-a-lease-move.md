@@ -4,9 +4,11 @@
 
 **Symptom.** `TestSilentClientLosesItsReservationsAndCanTakeThemAgain/scan` failed after 0.25 s, before any silence could be detected, with "step 2 did not reserve the key". 96 further runs passed.
 
-**Cause.** The test assumed that only silence ends a reservation. A lease move or a suspected coordinator does too, and the coordinator does not reserve a span again that it takes for reserved. The commit validates the scan either way.
-An injected lease move gives the same message. The failed run left no log that shows which of the two it had.
+**Cause.** The test assumed that only silence ends a reservation. A lease move or a slow or suspected coordinator does too, and the coordinator does not reserve a span again that it takes for reserved. The commit validates the scan either way.
+An injected lease move gives the same message. The failed run left no log that shows which of these it had.
 
-**Fix.** The case is repeated only if an election or a suspicion was counted meanwhile. Any other lost reservation fails it, and one whole attempt must pass.
+**Fix.** The case is repeated only if an election, a suspicion or a slow node was counted meanwhile. Any other lost reservation fails it, and one whole attempt must pass.
+
+**Review.** A model that did not write the change read it, and found it as strict. It added the slow coordinator to the causes, and noted that an unrelated election could excuse a rare bug.
 
 **Cost.** None in the product.

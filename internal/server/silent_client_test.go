@@ -151,14 +151,14 @@ func TestSilentClientLosesItsReservationsAndCanTakeThemAgain(t *testing.T) {
 			countLosses := func() uint64 { return countClusterEvents(t, "leader_elected") + countSuspectedCoordinators(t) }
 			const maxAttemptCount = 10
 			for attemptCount := 1; ; attemptCount++ {
-				lossCount := countLosses()
+				lossCount := countLosses() + countClusterEvents(t, "slowness_ended")
 				err := checkReservationsOfSilentClient(t, makeStep)
 				if err == nil {
 					return
-				} else if countLosses() == lossCount || attemptCount == maxAttemptCount {
+				} else if countLosses()+countClusterEvents(t, "slowness_detected") == lossCount || attemptCount == maxAttemptCount {
 					t.Fatalf("attempt_count=%d: %v", attemptCount, err)
 				}
-				t.Logf("repeating after a lease move or a suspicion: %v", err)
+				t.Logf("repeating after a lease move, a suspicion or a slow node: %v", err)
 			}
 		})
 	}
