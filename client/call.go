@@ -44,9 +44,15 @@ type call struct {
 	done     chan struct{}
 	response *parakvv1.Response
 	err      error
+	pool     *sync.Pool
 }
 
-var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+func (c *connection) allocateCall() *call {
+	if recycled, found := c.callPool.Get().(*call); found {
+		return recycled
+	}
+	return &call{done: make(chan struct{}, 1), pool: &c.callPool}
+}
 
 // appendRequest encodes request after any earlier one. Protobuf decodes
 // concatenated messages as their merge.
@@ -75,8 +81,8 @@ func (c *call) complete(response *parakvv1.Response, err error) {
 // takeResult recycles a call whose done was received.
 func (c *call) takeResult() (*parakvv1.Response, error) {
 	response, err := c.response, c.err
-	*c = call{done: c.done}
-	callPool.Put(c)
+	*c = call{done: c.done, pool: c.pool}
+	c.pool.Put(c)
 	if err == nil {
 		err = convertError(response.GetError())
 	}

@@ -64,8 +64,9 @@ type Config struct {
 	// until they expire. The default, 65,536, covers a stall of 1 s at that many calls/s.
 	MaxConcurrentCalls int
 
-	// resolver is nil except in tests.
-	resolver *net.Resolver
+	// resolver and dialOverride are nil except in tests.
+	resolver     *net.Resolver
+	dialOverride dialFunc
 	// credentials is loaded from TLSDirectory.
 	credentials *certs.Credentials
 	// RestoreID is for `parakv restore`. A client that sets it is served only while

@@ -23,6 +23,7 @@ type connection struct {
 	// resolver and addressIndex choose among the addresses of a host name.
 	resolver     *net.Resolver
 	addressIndex int64
+	dialOverride dialFunc
 
 	node      *node
 	identity  *parakvv1.GetClusterResponse
@@ -37,6 +38,8 @@ type connection struct {
 	roundTripMeter roundTripMeter
 	callLimit      callLimit
 	backlogLimit   backlogLimit
+	// callPool is not global, because the channel of a call cannot pass between tests in virtual time.
+	callPool sync.Pool
 
 	receivedByteCount  atomic.Int64
 	receivedFrameCount atomic.Int64
@@ -133,7 +136,7 @@ func (c *connection) queueCallUntil(request *parakvv1.Request, sendDeadline time
 	if failure := parakvv1.CheckLimit("message_bytes", measureFramedBytes(requestBytes), parakvv1.MaxMessageBytes); failure != nil {
 		return nil, convertError(failure)
 	}
-	call := callPool.Get().(*call)
+	call := c.allocateCall()
 	call.id, call.encoded, call.sendDeadline = request.RequestId, takeByteBuffer(), sendDeadline
 	step := request.GetStep()
 	call.isStep, call.isRollback, call.transactionID = step != nil, step.GetRollback() != nil, step.GetTransactionId()

@@ -26,7 +26,7 @@ const handshakeRoundTripCount = 6
 func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
 	config := p.config
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
-	c.resolver, c.addressIndex = config.resolver, node.nextAddressIndex.Add(1)-1
+	c.resolver, c.dialOverride, c.addressIndex = config.resolver, config.dialOverride, node.nextAddressIndex.Add(1)-1
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
 	c.channel, err = grpc.NewClient("passthrough:///"+node.address, append(certs.NewDialOptions(config.getTLSConfig, config.credentials),
@@ -166,8 +166,17 @@ func (c *connection) fetchCluster(ctx context.Context) (*parakvv1.GetClusterResp
 	return parakvv1.NewKeyValueClient(c.channel).GetCluster(ctx, &parakvv1.GetClusterRequest{})
 }
 
+type dialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+func (c *connection) openSocket(ctx context.Context, address string) (net.Conn, error) {
+	if c.dialOverride != nil {
+		return c.dialOverride(ctx, address)
+	}
+	return tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: c.resolver}, address, int(c.addressIndex))
+}
+
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: c.resolver}, address, int(c.addressIndex))
+	socket, err := c.openSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}

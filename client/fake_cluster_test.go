@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,7 +35,7 @@ type fakeCluster struct {
 	nodes               []*fakeNode
 	clusterMicroseconds atomic.Uint64
 
-	mutex    sync.Mutex
+	mutex    channelMutex
 	handle   fakeHandler
 	received []receivedRequest
 }
@@ -63,12 +62,11 @@ type fakeNode struct {
 }
 
 func startFakeCluster(t testing.TB, zones ...string) *fakeCluster {
-	cluster := &fakeCluster{id: 77, handle: respondWithSuccess}
+	cluster := &fakeCluster{id: 77, mutex: make(channelMutex, 1), handle: respondWithSuccess}
 	cluster.clusterMicroseconds.Store(fakeClusterMicroseconds)
 	for index, zone := range zones {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		testcheck.RequireNoError(t, err)
-		node := &fakeNode{cluster: cluster, address: &parakvv1.NodeAddress{NodeId: uint32(index + 1), Address: listener.Addr().String(), Zone: zone}}
+		listener, address := openTestListener(t)
+		node := &fakeNode{cluster: cluster, address: &parakvv1.NodeAddress{NodeId: uint32(index + 1), Address: address, Zone: zone}}
 		node.incarnation.Store(1)
 		cluster.nodes = append(cluster.nodes, node)
 		server := grpc.NewServer(grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes))
@@ -91,6 +89,9 @@ func (c *fakeCluster) connect(t testing.TB, config Config) *DB {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, testTimeout)
 	config.TransactionTimeout = cmp.Or(config.TransactionTimeout, testTimeout)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, testTimeout)
+	if hasVirtualTime(t) {
+		config.dialOverride = dialTestListener
+	}
 	db, err := Connect(t.Context(), config)
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { db.Close() })

@@ -35,10 +35,8 @@ func TestCancelledCommitReturnsItsOutcome(t *testing.T) {
 }
 
 func TestCommitIsAmbiguousOnlyPastTheDeadlineOfItsID(t *testing.T) {
-	t.Parallel()
 	for name, commit := range commitAPIs {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			startedAt := time.Now()
 			cluster := startFakeCluster(t, "a")
 			db := cluster.connect(t, Config{RequestTimeout: unresolvedCommitTimeout, TransactionTimeout: unresolvedCommitTimeout})
@@ -73,11 +71,9 @@ func TestCloseWaitsForTheResponseToASentCommit(t *testing.T) {
 }
 
 func TestCloseResolvesACommitThatHasNoResponse(t *testing.T) {
-	t.Parallel()
 	for name, commit := range commitAPIs {
 		for outcome, expected := range map[parakvv1.Outcome]error{parakvv1.Outcome_OUTCOME_COMMITTED: nil, parakvv1.Outcome_OUTCOME_ABORTED: ErrClosed} {
-			t.Run(name+"/"+outcome.String(), func(t *testing.T) {
-				t.Parallel()
+			runSubtestInVirtualTime(t, name+"/"+outcome.String(), func(t *testing.T) {
 				cluster := startFakeCluster(t, "a")
 				db := cluster.connect(t, Config{TransactionTimeout: parakvv1.DefaultRequestTimeout})
 				cluster.scriptCommit(runAndIgnore(func() { go db.Close() }), respondWithOutcome(outcome))
@@ -88,10 +84,8 @@ func TestCloseResolvesACommitThatHasNoResponse(t *testing.T) {
 }
 
 func TestCloseNeedsNoNewConnectionForAnOutcome(t *testing.T) {
-	t.Parallel()
 	for name, commit := range commitAPIs {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			cluster, other := startFakeCluster(t, "a"), startFakeCluster(t, "a")
 			other.id++
 			db := cluster.connect(t, Config{TransactionTimeout: parakvv1.DefaultRequestTimeout})

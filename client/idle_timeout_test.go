@@ -8,17 +8,18 @@ import (
 )
 
 func TestIdleTimeoutRollsBackWithoutAnotherCall(t *testing.T) {
-	t.Parallel()
-	const idleTimeout = 100 * time.Millisecond
-	cluster := startFakeCluster(t, "a")
-	txn, startedAt := beginTransaction(t, cluster.connect(t, Config{IdleTimeout: idleTimeout})), time.Now()
-	testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, someValue))
-	waitUntil(t, "the rollback", func() bool { return len(cluster.listRequests(isRollback)) == 1 })
-	requireEqual(t, "IdleTimeout has passed", time.Since(startedAt) >= idleTimeout, true)
-	err := dropValue(txn.Commit(t.Context()))
-	requireErrorIs(t, err, ErrUnavailable)
-	testcheck.CheckErrorText(t, err, "idle_timeout=100ms")
-	requireEqual(t, "commit count", len(cluster.listRequests(isCommitStep)), 0)
+	runInVirtualTime(t, func(t *testing.T) {
+		const idleTimeout = 100 * time.Millisecond
+		cluster := startFakeCluster(t, "a")
+		txn, startedAt := beginTransaction(t, cluster.connect(t, Config{IdleTimeout: idleTimeout})), time.Now()
+		testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, someValue))
+		waitUntil(t, "the rollback", func() bool { return len(cluster.listRequests(isRollback)) == 1 })
+		requireEqual(t, "IdleTimeout has passed", time.Since(startedAt) >= idleTimeout, true)
+		err := dropValue(txn.Commit(t.Context()))
+		requireErrorIs(t, err, ErrUnavailable)
+		testcheck.CheckErrorText(t, err, "idle_timeout=100ms")
+		requireEqual(t, "commit count", len(cluster.listRequests(isCommitStep)), 0)
+	})
 }
 
 // fireIdleTimer runs the timer's function as if duration had passed.

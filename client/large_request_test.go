@@ -12,25 +12,26 @@ import (
 )
 
 func TestLargeRequestKeepsNoTransactionOnASilentNode(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
-	connection := findConnection(db, cluster.nodes[0].address.Address)
-	connection.mutex.Lock()
-	connection.largeSentBytes = 8 << 20
-	connection.mutex.Unlock()
-	cluster.nodes[0].silent.Store(true)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	// The timeout is twice SilenceTimeout. As in monitorSilence, a stall of this process counts as one tick.
-	go func() {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		connection.mutex.Lock()
+		connection.largeSentBytes = 8 << 20
+		connection.mutex.Unlock()
+		cluster.nodes[0].silent.Store(true)
+		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		for range 2 * silenceTickCount {
-			_ = waitForTick(ctx, db.config.SilenceTimeout/silenceTickCount)
-		}
-	}()
-	_, err := db.RunTransaction(ctx, func(txn *Transaction) error { return dropValue(txn.Get(ctx, keyA)) })
-	testcheck.RequireNoError(t, err)
+		// The timeout is twice SilenceTimeout. As in monitorSilence, a stall of this process counts as one tick.
+		go func() {
+			defer cancel()
+			for range 2 * silenceTickCount {
+				_ = waitForTick(ctx, db.config.SilenceTimeout/silenceTickCount)
+			}
+		}()
+		_, err := db.RunTransaction(ctx, func(txn *Transaction) error { return dropValue(txn.Get(ctx, keyA)) })
+		testcheck.RequireNoError(t, err)
+	})
 }
 
 func TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions(t *testing.T) {
@@ -53,22 +54,23 @@ func TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions(t *testing.T)
 }
 
 func TestReadFailsOverBehindAnUploadWithProgressFrames(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
-	connection := findConnection(db, cluster.nodes[0].address.Address)
-	connection.mutex.Lock()
-	connection.largeSentBytes = 8 << 20
-	connection.mutex.Unlock()
-	cluster.nodes[0].silent.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
-	defer cancel()
-	go simulateProgressFrames(ctx, connection)
-	_, err := connection.roundTrip(ctx, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{keyA}}}})
-	if err == nil || !strings.Contains(err.Error(), "behind a large request") {
-		t.Fatalf("err=%v, expected a failover", err)
-	}
-	testcheck.RequireNoError(t, connection.ctx.Err())
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		connection.mutex.Lock()
+		connection.largeSentBytes = 8 << 20
+		connection.mutex.Unlock()
+		cluster.nodes[0].silent.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
+		defer cancel()
+		go simulateProgressFrames(ctx, connection)
+		_, err := connection.roundTrip(ctx, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{keyA}}}})
+		if err == nil || !strings.Contains(err.Error(), "behind a large request") {
+			t.Fatalf("err=%v, expected a failover", err)
+		}
+		testcheck.RequireNoError(t, connection.ctx.Err())
+	})
 }
 
 func simulateProgressFrames(ctx context.Context, connection *connection) {
@@ -81,73 +83,76 @@ func simulateProgressFrames(ctx context.Context, connection *connection) {
 }
 
 func TestUploadWithProgressFramesCountsAsContact(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a")
-	db := cluster.connect(t, Config{SilenceTimeout: 8 * time.Second})
-	connection := findConnection(db, cluster.nodes[0].address.Address)
-	connection.mutex.Lock()
-	connection.largeSentBytes = 8 << 20
-	connection.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
-	defer cancel()
-	go simulateProgressFrames(ctx, connection)
-	for !connection.suspected.Load() {
-		testcheck.RequireNoError(t, sleepFor(ctx, 10*time.Millisecond))
-	}
-	requireEqual(t, "hasResponsiveNode", db.pool.hasResponsiveNode(), true)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		db := cluster.connect(t, Config{SilenceTimeout: 8 * time.Second})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		connection.mutex.Lock()
+		connection.largeSentBytes = 8 << 20
+		connection.mutex.Unlock()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
+		defer cancel()
+		go simulateProgressFrames(ctx, connection)
+		for !connection.suspected.Load() {
+			testcheck.RequireNoError(t, sleepFor(ctx, 10*time.Millisecond))
+		}
+		requireEqual(t, "hasResponsiveNode", db.pool.hasResponsiveNode(), true)
+	})
 }
 
 func TestOnlyLargeBatchesQueueBehindTheUploadToADiscoveredNode(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	address := cluster.nodes[1].address.Address
-	db := cluster.connect(t, Config{Endpoints: []string{cluster.nodes[0].address.Address}})
-	cluster.nodes[0].stop()
-	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
-	uploading := findConnection(db, address)
-	setLargeSentBytes := func(byteCount int) {
-		uploading.mutex.Lock()
-		defer uploading.mutex.Unlock()
-		uploading.largeSentBytes = byteCount
-	}
-	setLargeSentBytes(8 << 20)
-	waitUntil(t, "a second connection", func() bool {
-		uploading.isBlockedByUpload.Store(true)
-		return !uploading.isCurrent()
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		address := cluster.nodes[1].address.Address
+		db := cluster.connect(t, Config{Endpoints: []string{cluster.nodes[0].address.Address}})
+		cluster.nodes[0].stop()
+		testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+		uploading := findConnection(db, address)
+		setLargeSentBytes := func(byteCount int) {
+			uploading.mutex.Lock()
+			defer uploading.mutex.Unlock()
+			uploading.largeSentBytes = byteCount
+		}
+		setLargeSentBytes(8 << 20)
+		waitUntil(t, "a second connection", func() bool {
+			uploading.isBlockedByUpload.Store(true)
+			return !uploading.isCurrent()
+		})
+		isQueuedBehindUpload := func(valueBytes int) bool {
+			previousID := uploading.lastRequestID.Load()
+			testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, make([]byte, valueBytes))))
+			return uploading.lastRequestID.Load() != previousID
+		}
+		requireEqual(t, "small batch is queued", isQueuedBehindUpload(1), false)
+		requireEqual(t, "large batch is queued", isQueuedBehindUpload(largeRequestBytes), true)
+		txn := beginTransaction(t, db)
+		testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, make([]byte, largeRequestBytes)))
+		testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
+		requireEqual(t, "large first step is queued", txn.steps.connection == uploading, true)
+		setLargeSentBytes(0)
+		requireEqual(t, "large batch is queued after the upload", isQueuedBehindUpload(largeRequestBytes), false)
 	})
-	isQueuedBehindUpload := func(valueBytes int) bool {
-		previousID := uploading.lastRequestID.Load()
-		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, make([]byte, valueBytes))))
-		return uploading.lastRequestID.Load() != previousID
-	}
-	requireEqual(t, "small batch is queued", isQueuedBehindUpload(1), false)
-	requireEqual(t, "large batch is queued", isQueuedBehindUpload(largeRequestBytes), true)
-	txn := beginTransaction(t, db)
-	testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, make([]byte, largeRequestBytes)))
-	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
-	requireEqual(t, "large first step is queued", txn.steps.connection == uploading, true)
-	setLargeSentBytes(0)
-	requireEqual(t, "large batch is queued after the upload", isQueuedBehindUpload(largeRequestBytes), false)
 }
 
-// This test is not parallel, because its 11 MiB can stall a busy process for seconds under the race detector.
 func TestAttemptTimeoutOfALargeBatchCoversItsUpload(t *testing.T) {
-	cluster := startFakeCluster(t, "a")
-	db := cluster.connect(t, Config{RequestTimeout: parakvv1.MaxTimeout})
-	getTimeout := func(request *parakvv1.Request) time.Duration {
-		return time.Duration(request.TimeoutMicroseconds) * time.Microsecond
-	}
-	cluster.scriptHandlers(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		time.Sleep(getTimeout(request))
-		return responseUnavailable(node, request)
-	})
-	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, make([]byte, largeRequestBytes))))
-	testcheck.RequireNoError(t, dropValue(db.CommitBatch(t.Context(), slices.Repeat([]Operation{Put(keyA, make([]byte, 1<<20))}, 11)...)))
-	for index, isLong := range []bool{false, true, true} {
-		if timeout := getTimeout(cluster.listRequests(isBatch)[index].Request); (timeout > time.Minute) != isLong {
-			t.Errorf("request %d has timeout=%v, expected is_long=%v", index, timeout, isLong)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		db := cluster.connect(t, Config{RequestTimeout: parakvv1.MaxTimeout})
+		getTimeout := func(request *parakvv1.Request) time.Duration {
+			return time.Duration(request.TimeoutMicroseconds) * time.Microsecond
 		}
-	}
+		cluster.scriptHandlers(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			time.Sleep(getTimeout(request))
+			return responseUnavailable(node, request)
+		})
+		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, make([]byte, largeRequestBytes))))
+		testcheck.RequireNoError(t, dropValue(db.CommitBatch(t.Context(), slices.Repeat([]Operation{Put(keyA, make([]byte, 1<<20))}, 11)...)))
+		for index, isLong := range []bool{false, true, true} {
+			if timeout := getTimeout(cluster.listRequests(isBatch)[index].Request); (timeout > time.Minute) != isLong {
+				t.Errorf("request %d has timeout=%v, expected is_long=%v", index, timeout, isLong)
+			}
+		}
+	})
 }
 
 func TestAttemptTimeoutCoversEncodingOverheadAndEarlierRequests(t *testing.T) {

@@ -9,12 +9,13 @@ import (
 )
 
 func TestRoundTripAboveSilenceTimeoutIsNotSilence(t *testing.T) {
-	t.Parallel()
-	const silenceTimeout = 2 * time.Second
-	cluster := startFakeCluster(t, "a")
-	cluster.nodes[0].delayNanoseconds.Store(int64(silenceTimeout * 3 / 2))
-	db := cluster.connect(t, Config{SilenceTimeout: silenceTimeout})
-	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+	runInVirtualTime(t, func(t *testing.T) {
+		const silenceTimeout = 2 * time.Second
+		cluster := startFakeCluster(t, "a")
+		cluster.nodes[0].delayNanoseconds.Store(int64(silenceTimeout * 3 / 2))
+		db := cluster.connect(t, Config{SilenceTimeout: silenceTimeout})
+		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+	})
 }
 
 func TestOnlyAFasterResponseChangesTheMinimumRoundTrip(t *testing.T) {

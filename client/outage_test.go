@@ -29,20 +29,22 @@ func TestRejectionDuringAnOutageReportsUnavailability(t *testing.T) {
 }
 
 func TestTimeoutOfTheLastAttemptNamesAnEarlierFailure(t *testing.T) {
-	db := &DB{config: Config{MaxConcurrentCalls: 1}}
-	state := &attemptState{deadline: time.Now().Add(time.Minute)}
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	err := db.runAttempts(ctx, state, func() error {
-		if state.attemptCount == 1 {
-			return fmt.Errorf("%w: group 3 has no majority", ErrUnavailable)
+	runInVirtualTime(t, func(t *testing.T) {
+		db := &DB{config: Config{MaxConcurrentCalls: 1}}
+		state := &attemptState{deadline: time.Now().Add(time.Minute)}
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		err := db.runAttempts(ctx, state, func() error {
+			if state.attemptCount == 1 {
+				return fmt.Errorf("%w: group 3 has no majority", ErrUnavailable)
+			}
+			<-ctx.Done()
+			return fmt.Errorf("%w: no response: %w", ErrUnavailable, ctx.Err())
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "group 3 has no majority") {
+			t.Fatalf("error=%v, expected a timeout that names the first failure", err)
 		}
-		<-ctx.Done()
-		return fmt.Errorf("%w: no response: %w", ErrUnavailable, ctx.Err())
 	})
-	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "group 3 has no majority") {
-		t.Fatalf("error=%v, expected a timeout that names the first failure", err)
-	}
 }
 
 func TestRejectionDuringAnOutageHasNoErrorOfAnotherCall(t *testing.T) {

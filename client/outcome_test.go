@@ -84,12 +84,14 @@ func TestRetryOfALostBatchHasThePriorityOfItsFirstAttempt(t *testing.T) {
 }
 
 func TestCommitToSilentNodeIsResolved(t *testing.T) {
-	cluster := startFakeCluster(t, "a", "b")
-	cluster.scriptCommit(silenceNode)
-	result, err := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout}).Put(t.Context(), keyA, someValue)
-	testcheck.RequireNoError(t, err)
-	query := cluster.listRequests(isOutcomeQuery)[0].GetGetOutcome()
-	requireEqual(t, "ID", result.TransactionID.String(), TransactionID(query.TransactionId).String())
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		cluster.scriptCommit(silenceNode)
+		result, err := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout}).Put(t.Context(), keyA, someValue)
+		testcheck.RequireNoError(t, err)
+		query := cluster.listRequests(isOutcomeQuery)[0].GetGetOutcome()
+		requireEqual(t, "ID", result.TransactionID.String(), TransactionID(query.TransactionId).String())
+	})
 }
 
 func TestOutcomeQueryOutlastsOverloadAndOutage(t *testing.T) {
@@ -122,8 +124,7 @@ func TestUnresolvedCommitIsAmbiguousAndNeverRepeated(t *testing.T) {
 	}
 	for apiName, commit := range commitAPIs {
 		for scriptName, script := range scripts {
-			t.Run(apiName+"/"+scriptName, func(t *testing.T) {
-				t.Parallel()
+			runSubtestInVirtualTime(t, apiName+"/"+scriptName, func(t *testing.T) {
 				cluster := startFakeCluster(t, "a", "b")
 				db := cluster.connect(t, Config{RequestTimeout: unresolvedCommitTimeout, TransactionTimeout: unresolvedCommitTimeout})
 				ctx, cancel := context.WithCancel(t.Context())

@@ -29,22 +29,24 @@ func waitForOverdueOutcome(t *testing.T, config Config, onQueries ...fakeHandler
 }
 
 func TestSeparateReportsOfAnUnavailableGroupAreNoLostContact(t *testing.T) {
-	t.Parallel()
-	testcheck.RequireNoError(t, waitForOverdueOutcome(t, Config{}, responseUnavailable, runAndIgnore(func() {}), responseUnavailable))
+	runInVirtualTime(t, func(t *testing.T) {
+		testcheck.RequireNoError(t, waitForOverdueOutcome(t, Config{}, responseUnavailable, runAndIgnore(func() {}), responseUnavailable))
+	})
 }
 
 func TestReportsOfANodeThatRespondsLateAreNoLostContact(t *testing.T) {
-	t.Parallel()
-	respondLate := func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		// As in monitorSilence, a stall of this process counts as one tick.
-		for range 4 * silenceTickCount {
-			_ = waitForTick(t.Context(), defaultSilenceTimeout/silenceTickCount)
+	runInVirtualTime(t, func(t *testing.T) {
+		respondLate := func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			// As in monitorSilence, a stall of this process counts as one tick.
+			for range 4 * silenceTickCount {
+				_ = waitForTick(t.Context(), defaultSilenceTimeout/silenceTickCount)
+			}
+			return responseUnavailable(node, request)
 		}
-		return responseUnavailable(node, request)
-	}
-	// The backoffs of these reports exceed contactTimeout.
-	reports := slices.Repeat([]fakeHandler{responseUnavailable}, 28)
-	testcheck.RequireNoError(t, waitForOverdueOutcome(t, Config{SilenceTimeout: defaultSilenceTimeout}, slices.Insert(reports, 0, respondLate)...))
+		// The backoffs of these reports exceed contactTimeout.
+		reports := slices.Repeat([]fakeHandler{responseUnavailable}, 28)
+		testcheck.RequireNoError(t, waitForOverdueOutcome(t, Config{SilenceTimeout: defaultSilenceTimeout}, slices.Insert(reports, 0, respondLate)...))
+	})
 }
 
 func TestHandshakeThatTimesOutIsLateOnlyIfTheNodeSentBytes(t *testing.T) {
@@ -72,16 +74,12 @@ func TestHandshakeThatTimesOutIsLateOnlyIfTheNodeSentBytes(t *testing.T) {
 }
 
 func TestPromptResponseBeforeASilentStreamIsNotLate(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a")
-	cluster.setSilent(true)
-	// On a busy machine, the response to GetCluster can be late in some dials.
-	const maxDialCount = 10
-	for range maxDialCount {
-		p := &pool{config: &Config{SilenceTimeout: 100 * time.Millisecond}, cluster: &parakvv1.GetClusterResponse{}}
-		if dropValue(p.dialNode(t.Context(), &node{address: cluster.nodes[0].address.Address}, nil)) != nil && !p.hasLateNode() {
-			return
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		cluster.setSilent(true)
+		p := &pool{config: &Config{SilenceTimeout: 100 * time.Millisecond, dialOverride: dialTestListener}, cluster: &parakvv1.GetClusterResponse{}}
+		if _, err := p.dialNode(t.Context(), &node{address: cluster.nodes[0].address.Address}, nil); err == nil || p.hasLateNode() {
+			t.Errorf("error=%v has_late_node=%t, expected a failed handshake without a late response", err, p.hasLateNode())
 		}
-	}
-	t.Errorf("each of dial_count=%d handshakes succeeded or counted as a late response", maxDialCount)
+	})
 }

@@ -21,7 +21,7 @@ func countOverdueCommits(c *connection) int {
 
 func TestCommitTakesTheResponseThatItsNodeSendsAfterTheDeadline(t *testing.T) {
 	for name, commit := range commitAPIs {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			cluster := startFakeCluster(t, "a")
 			db := cluster.connect(t, Config{})
 			ctx, cancel := context.WithTimeout(t.Context(), shortCommitTimeout)
@@ -55,8 +55,7 @@ func TestOverdueCommitIsAmbiguousOnlyWithoutContact(t *testing.T) {
 		"silent cluster":    {func(c *fakeCluster, _ *fakeNode) { c.setSilent(true) }, nil, true},
 		"stopped cluster":   {func(c *fakeCluster, _ *fakeNode) { c.nodes[1].stop(); c.nodes[0].stop() }, nil, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			cluster := startFakeCluster(t, "a", "b")
 			db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
 			cluster.scriptCommit(ignore, test.onQueries...)
@@ -115,32 +114,34 @@ func TestClientIsLateUntilItSendsItsPingAndReadsTheResponse(t *testing.T) {
 }
 
 func TestLargeRequestDoesNotExtendTheWaitOfAnOverdueCommit(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a")
-	db := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout})
-	connection := findConnection(db, cluster.nodes[0].address.Address)
-	connection.mutex.Lock()
-	connection.largeSentBytes = 16 << 20
-	connection.mutex.Unlock()
-	cluster.scriptCommit(silenceNode)
-	ctx, cancel := context.WithTimeout(t.Context(), shortCommitTimeout)
-	defer cancel()
-	requireErrorIs(t, requireErrorAs[*AmbiguousCommitError](t, dropValue(db.Put(ctx, keyA, someValue))), context.DeadlineExceeded)
-	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		db := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		connection.mutex.Lock()
+		connection.largeSentBytes = 16 << 20
+		connection.mutex.Unlock()
+		cluster.scriptCommit(silenceNode)
+		ctx, cancel := context.WithTimeout(t.Context(), shortCommitTimeout)
+		defer cancel()
+		requireErrorIs(t, requireErrorAs[*AmbiguousCommitError](t, dropValue(db.Put(ctx, keyA, someValue))), context.DeadlineExceeded)
+		requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+	})
 }
 
 func TestLargeRequestKeepsNoSmallCallOnASilentNode(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
-	connection := findConnection(db, cluster.nodes[0].address.Address)
-	connection.mutex.Lock()
-	connection.largeSentBytes = 8 << 20
-	connection.mutex.Unlock()
-	cluster.nodes[0].silent.Store(true)
-	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
-	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
-	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		connection.mutex.Lock()
+		connection.largeSentBytes = 8 << 20
+		connection.mutex.Unlock()
+		cluster.nodes[0].silent.Store(true)
+		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+		requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
+		requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+	})
 }
 
 // The ticks of two connections have no fixed order, so one may have two ticks between two probes of the other.

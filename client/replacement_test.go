@@ -23,10 +23,8 @@ type loadBalancer struct {
 }
 
 func startLoadBalancer(t *testing.T, cluster *fakeCluster) *loadBalancer {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testcheck.RequireNoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	balancer := &loadBalancer{address: listener.Addr().String()}
+	listener, address := openTestListener(t)
+	balancer := &loadBalancer{address: address}
 	balancer.backend.Store(cluster.nodes[0])
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
@@ -49,7 +47,7 @@ func (b *loadBalancer) forwardConnection(socket net.Conn) {
 		_, _ = io.Copy(io.Discard, socket)
 		return
 	}
-	backend, err := net.Dial("tcp", b.backend.Load().address.Address)
+	backend, err := dialTestListener(context.Background(), b.backend.Load().address.Address)
 	if err != nil {
 		return
 	}
@@ -61,85 +59,91 @@ func (b *loadBalancer) forwardConnection(socket net.Conn) {
 }
 
 func TestClientBehindALoadBalancerLeavesASlowNodeOnlyForAFastOne(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	cluster.nodes[0].isSlow.Store(true)
-	db, balancer := connectThroughLoadBalancer(t, cluster)
-	connection := findConnection(db, balancer.address)
-	waitUntil(t, "further dials", func() bool { return balancer.connectionCount.Load() > 3 })
-	requireEqual(t, "connection without a fast backend", findConnection(db, balancer.address), connection)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		cluster.nodes[0].isSlow.Store(true)
+		db, balancer := connectThroughLoadBalancer(t, cluster)
+		connection := findConnection(db, balancer.address)
+		waitUntil(t, "further dials", func() bool { return balancer.connectionCount.Load() > 3 })
+		requireEqual(t, "connection without a fast backend", findConnection(db, balancer.address), connection)
 
-	balancer.backend.Store(cluster.nodes[1])
-	waitUntil(t, "a read on the fast node", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[1] })
-	waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+		balancer.backend.Store(cluster.nodes[1])
+		waitUntil(t, "a read on the fast node", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[1] })
+		waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+	})
 }
 
 func TestClientBehindALoadBalancerLeavesADrainingNodeWithoutFailingItsTransaction(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	db, balancer := connectThroughLoadBalancer(t, cluster)
-	connection, txn := findConnection(db, balancer.address), beginTransaction(t, db)
-	testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
-	cluster.nodes[0].isDraining.Store(true)
-	balancer.backend.Store(cluster.nodes[1])
-	waitUntil(t, "a read on the active node", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[1] })
-	time.Sleep(db.config.SilenceTimeout * 3 / 2)
-	testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
-	waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db, balancer := connectThroughLoadBalancer(t, cluster)
+		connection, txn := findConnection(db, balancer.address), beginTransaction(t, db)
+		testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
+		cluster.nodes[0].isDraining.Store(true)
+		balancer.backend.Store(cluster.nodes[1])
+		waitUntil(t, "a read on the active node", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[1] })
+		time.Sleep(db.config.SilenceTimeout * 3 / 2)
+		testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
+		waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+	})
 }
 
 func TestClientBehindALoadBalancerRetriesOnAnotherNode(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		if node == cluster.nodes[0] {
-			return responseUnavailable(node, request)
-		}
-		return respondWithSuccess(node, request)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			if node == cluster.nodes[0] {
+				return responseUnavailable(node, request)
+			}
+			return respondWithSuccess(node, request)
+		})
+		db, balancer := connectThroughLoadBalancer(t, cluster)
+		balancer.backend.Store(cluster.nodes[1])
+		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
 	})
-	db, balancer := connectThroughLoadBalancer(t, cluster)
-	balancer.backend.Store(cluster.nodes[1])
-	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
 }
 
 func TestTLSRejectionsOfOneBackendDoNotDenyTheClient(t *testing.T) {
-	t.Parallel()
-	db, balancer := connectThroughLoadBalancer(t, startFakeCluster(t, "a"))
-	balancer.rejectionCount.Store(3)
-	findConnection(db, balancer.address).cancel(nil)
-	testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+	runInVirtualTime(t, func(t *testing.T) {
+		db, balancer := connectThroughLoadBalancer(t, startFakeCluster(t, "a"))
+		balancer.rejectionCount.Store(3)
+		findConnection(db, balancer.address).cancel(nil)
+		testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
+	})
 }
 
 func TestLargeRequestKeepsNoSmallCallOnASilentNodeBehindALoadBalancer(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a", "b")
-	db, balancer := connectThroughLoadBalancer(t, cluster)
-	connection := findConnection(db, balancer.address)
-	connection.mutex.Lock()
-	connection.largeSentBytes = 4 << 20
-	connection.mutex.Unlock()
-	cluster.nodes[0].silent.Store(true)
-	balancer.backend.Store(cluster.nodes[1])
-	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
-	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
-	requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db, balancer := connectThroughLoadBalancer(t, cluster)
+		connection := findConnection(db, balancer.address)
+		connection.mutex.Lock()
+		connection.largeSentBytes = 4 << 20
+		connection.mutex.Unlock()
+		cluster.nodes[0].silent.Store(true)
+		balancer.backend.Store(cluster.nodes[1])
+		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+		requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
+		requireEqual(t, "the connection still waits for the large request", connection.ctx.Err() == nil, true)
+	})
 }
 
 func TestIntermittentRefusalsDoNotResetTheBackoffOfDials(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t, "a")
-	cluster.setHandler(responseUnavailable)
-	db, balancer := connectThroughLoadBalancer(t, cluster)
-	initialCount, startedAt := balancer.connectionCount.Load(), time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-	defer cancel()
-	requireErrorIs(t, dropValue(db.Get(ctx, keyA)), ErrUnavailable)
-	dialCount := balancer.connectionCount.Load() - initialCount
-	// The backoff reaches its maximum after growingDelayCount delays, and jitter halves a delay at most.
-	const growingDelayCount = 5
-	if maxDialCount := quickReplacementCount + growingDelayCount + int64(2*time.Since(startedAt)/replacementBackoff.maximum); dialCount > maxDialCount {
-		t.Errorf("dial_count=%d, expected at most %d", dialCount, maxDialCount)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		cluster.setHandler(responseUnavailable)
+		db, balancer := connectThroughLoadBalancer(t, cluster)
+		initialCount, startedAt := balancer.connectionCount.Load(), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		requireErrorIs(t, dropValue(db.Get(ctx, keyA)), ErrUnavailable)
+		dialCount := balancer.connectionCount.Load() - initialCount
+		// The backoff reaches its maximum after growingDelayCount delays, and jitter halves a delay at most.
+		const growingDelayCount = 5
+		if maxDialCount := quickReplacementCount + growingDelayCount + int64(2*time.Since(startedAt)/replacementBackoff.maximum); dialCount > maxDialCount {
+			t.Errorf("dial_count=%d, expected at most %d", dialCount, maxDialCount)
+		}
+	})
 }
 
 func TestPendingReplacementDoesNotDelayAReconnection(t *testing.T) {

@@ -81,23 +81,27 @@ func TestSilenceDetector(t *testing.T) {
 }
 
 func TestReadLeavesSilentNodeAndReturnsAfterItResumes(t *testing.T) {
-	cluster := startFakeCluster(t, "a", "b")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: defaultSilenceTimeout})
-	cluster.nodes[0].silent.Store(true)
-	requireEqual(t, "zone during the silence", readAndGetNode(t, cluster, db).address.Zone, "b")
-	cluster.nodes[0].silent.Store(false)
-	waitUntil(t, "a read in zone a", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[0] })
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: defaultSilenceTimeout})
+		cluster.nodes[0].silent.Store(true)
+		requireEqual(t, "zone during the silence", readAndGetNode(t, cluster, db).address.Zone, "b")
+		cluster.nodes[0].silent.Store(false)
+		waitUntil(t, "a read in zone a", func() bool { return readAndGetNode(t, cluster, db) == cluster.nodes[0] })
+	})
 }
 
 func TestCommitWaitsOutAStallOfAllNodesOnItsConnection(t *testing.T) {
-	cluster := startFakeCluster(t, "a", "b", "c")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: defaultSilenceTimeout})
-	cluster.scriptCommit(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		cluster.setSilent(true)
-		defer cluster.setSilent(false)
-		time.Sleep(3 * defaultSilenceTimeout)
-		return respondWithSuccess(node, request)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b", "c")
+		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: defaultSilenceTimeout})
+		cluster.scriptCommit(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			cluster.setSilent(true)
+			defer cluster.setSilent(false)
+			time.Sleep(3 * defaultSilenceTimeout)
+			return respondWithSuccess(node, request)
+		})
+		testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
+		requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 1)
 	})
-	testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, someValue)))
-	requireEqual(t, "request count", len(cluster.listRequests(isAnyRequest)), 1)
 }

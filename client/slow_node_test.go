@@ -10,33 +10,37 @@ import (
 )
 
 func TestCallThatASlowNodeLeavesOutstandingMovesToAnotherNode(t *testing.T) {
-	cluster := startFakeCluster(t, "a", "b")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 400 * time.Millisecond})
-	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		if node != cluster.nodes[0] {
-			return respondWithSuccess(node, request)
-		}
-		node.isSlow.Store(true) // It keeps responding to pings.
-		return nil
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 400 * time.Millisecond})
+		cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			if node != cluster.nodes[0] {
+				return respondWithSuccess(node, request)
+			}
+			node.isSlow.Store(true) // It keeps responding to pings.
+			return nil
+		})
+		requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
 	})
-	requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
 }
 
 func TestCallLeavesASlowNodeThatPausesBeforeItsSilenceTimeout(t *testing.T) {
-	cluster := startFakeCluster(t, "a", "b")
-	db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: time.Second})
-	connection := findConnection(db, cluster.nodes[0].address.Address)
-	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		if node == cluster.nodes[0] {
-			node.silent.Store(true)
-			connection.node.isSlow.Store(true) // This starts no timer.
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: time.Second})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			if node == cluster.nodes[0] {
+				node.silent.Store(true)
+				connection.node.isSlow.Store(true) // This starts no timer.
+			}
+			return respondWithSuccess(node, request)
+		})
+		requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
+		if cause := context.Cause(connection.ctx); !strings.Contains(cause.Error(), "the node is slow") {
+			t.Errorf("cause=%v, expected the node's slowness and not its silence", cause)
 		}
-		return respondWithSuccess(node, request)
 	})
-	requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
-	if cause := context.Cause(connection.ctx); !strings.Contains(cause.Error(), "the node is slow") {
-		t.Errorf("cause=%v, expected the node's slowness and not its silence", cause)
-	}
 }
 
 func TestSlowNodeGetsRequestsOnlyWithoutAnotherActiveNode(t *testing.T) {
