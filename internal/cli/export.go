@@ -57,7 +57,7 @@ standard output. FILE appears only once it is complete.`,
 		}}
 		var totals bulk.Totals
 		export := func(output io.Writer) error {
-			options.Output = &interruptibleWriter{ctx: command.Context(), output: output} // A write to a file can block too.
+			options.Output = output
 			progress := newProgressDisplay(command.ErrOrStderr())
 			if isTerminal(output) {
 				progress = &progressDisplay{}
@@ -79,7 +79,7 @@ standard output. FILE appears only once it is complete.`,
 		if len(arguments) == 0 || arguments[0] == standardInputPath {
 			return export(command.OutOrStdout())
 		}
-		if err := createWholeFile(arguments[0], export); err != nil {
+		if err := createWholeFile(command.Context(), arguments[0], export); err != nil {
 			return err
 		}
 		printSummary(command, flags.dataFlags, nil, "Exported %s at snapshot_timestamp=%d.", formatTotals(totals), options.Snapshot.GetTimestamp())
@@ -89,8 +89,8 @@ standard output. FILE appears only once it is complete.`,
 }
 
 // createWholeFile gives a temporary file its name once it is durable, because JSON
-// Lines that end early look complete.
-func createWholeFile(path string, write func(io.Writer) error) error {
+// Lines that end early look complete. The end of ctx interrupts a blocked write.
+func createWholeFile(ctx context.Context, path string, write func(io.Writer) error) error {
 	if err := checkFileAbsent(path); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func createWholeFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	if err = write(&interruptibleWriter{ctx: ctx, output: file}); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
