@@ -67,7 +67,10 @@ func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints [
 	}
 	addresses := t.addLocks(ctx, pool, cluster.Nodes, transactionID)
 	// A second node covers one that is cut off from the record's group.
-	record, err := callFirst(ctx, pool, addresses[:min(len(addresses), 2)], recordTimeout,
+	if addresses = addresses[:min(len(addresses), 2)]; len(addresses) == 0 {
+		addresses = endpoints // A load balancer may be the only route, and any node can read the record.
+	}
+	record, err := callFirst(ctx, pool, addresses, recordTimeout,
 		func(ctx context.Context, node parakvv1.MonitoringClient) (*parakvv1.InspectTransactionResponse, error) {
 			return node.InspectTransaction(ctx, &parakvv1.InspectTransactionRequest{TransactionId: transactionID}, allowLargeResponse)
 		})

@@ -1,0 +1,47 @@
+package clusterstatus
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/network/nettest"
+)
+
+func (fakeMonitoring) InspectTransaction(context.Context, *parakvv1.InspectTransactionRequest) (*parakvv1.InspectTransactionResponse, error) {
+	return &parakvv1.InspectTransactionResponse{State: parakvv1.TransactionState_TRANSACTION_STATE_PENDING}, nil
+}
+
+func (fakeMonitoring) ListLocks(context.Context, *parakvv1.ListLocksRequest) (*parakvv1.ListLocksResponse, error) {
+	return &parakvv1.ListLocksResponse{Holders: []*parakvv1.LockHolder{{LockCount: 1, Locks: []*parakvv1.Lock{{Key: []byte("a")}}}}}, nil
+}
+
+func TestInspectionThroughAnEndpointThatIsTheOnlyRoute(t *testing.T) {
+	registered, endpoint := nettest.OpenListener(t, "127.0.0.1:0"), nettest.OpenListener(t, "127.0.0.1:0")
+	failingServer, server := grpc.NewServer(), grpc.NewServer()
+	parakvv1.RegisterKeyValueServer(server, fakeNode{nodeID: 1, nodes: []*parakvv1.NodeAddress{{NodeId: 1, Address: registered.Addr().String()}}})
+	parakvv1.RegisterMonitoringServer(server, fakeMonitoring{})
+	go func() { _ = failingServer.Serve(registered) }()
+	defer failingServer.Stop()
+	go func() { _ = server.Serve(endpoint) }()
+	defer server.Stop()
+
+	var pool adminclient.Pool
+	defer pool.Close()
+	id := parakvv1.TransactionID{NodeID: 1, Incarnation: 1, DeadlineMicroseconds: 1, RecordKey: []byte("a")}.Encode()
+	transaction, err := InspectTransaction(t.Context(), &pool, []string{endpoint.Addr().String()}, id)
+	testcheck.RequireNoError(t, err)
+	if transaction.State != "pending" {
+		t.Errorf("state=%s error=%q, expected pending", transaction.State, transaction.Error)
+	}
+	var violation error
+	if len(transaction.Holders) == 0 && len(transaction.UnreachableNodeIDs) == 1 {
+		violation = fmt.Errorf("no lock is listed, with unreachable_node_ids=%v", transaction.UnreachableNodeIDs)
+	}
+	testcheck.ExpectFailure(t, "A load balancer alone hides the nodes' locks and ranges", violation)
+}
