@@ -103,3 +103,16 @@ func TestSmallReadPassesABurstOfLargeScans(t *testing.T) {
 	s.cluster.Network.BytesPerSecond = 0
 	testcheck.ExpectFailure(t, "A burst of large scans, or of large gets of a locked key, delays small gets", violation)
 }
+
+func TestSmallReadPassesTheRefusalsOfABurstOfLargeGets(t *testing.T) {
+	s := startScriptForReadBursts(t)
+	s.submitReadBurst(8000)
+	small := s.submitGet(alice)
+	var violation error
+	// Behind as many small gets, it takes about 300 ms.
+	if failure := small.awaitResponse().GetError(); failure != nil || small.Completed-small.Submitted > 500*time.Millisecond {
+		violation = fmt.Errorf("the small read has latency=%v and error=%v", small.Completed-small.Submitted, failure)
+	}
+	s.cluster.Network.BytesPerSecond = 0
+	testcheck.ExpectFailure(t, "A small get waits for the refusals of a burst of large ones", violation)
+}
