@@ -98,10 +98,7 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 	}
 	stream.account = f.openBufferAccount(connection.RemoteAddr(), stream.socket.End)
 	defer stream.account.close()
-	stream.getTraffic = func() streamTraffic {
-		unreadBytes := stream.socket.CountUnreadBytes()
-		return streamTraffic{hasUnreadInput: unreadBytes > 0, inputBytes: unreadBytes, outputBytes: stream.writtenBytes.Load()}
-	}
+	stream.getTraffic = stream.sampleTraffic
 	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
@@ -111,6 +108,14 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 		f.Logger.Debug("direct stream ended", "cause", cause)
 	}
 	stream.socket.Close()
+}
+
+// sampleTraffic first ends a pause whose limit is no longer exceeded. finishFlush would never do that
+// for a client that has vanished, whose unread input would then count as a heartbeat at every check.
+func (s *directStream) sampleTraffic() streamTraffic {
+	s.updateReading()
+	unreadBytes := s.socket.CountUnreadBytes()
+	return streamTraffic{hasUnreadInput: unreadBytes > 0, inputBytes: unreadBytes, outputBytes: s.writtenBytes.Load()}
 }
 
 // scheduleFlush needs no wake-up for a response, which comes from a loop.
