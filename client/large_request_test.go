@@ -185,3 +185,19 @@ func TestConnectionWithAnOverlappingUploadIsNotReplacedUntilThatEnds(t *testing.
 	isReplaceable(0)
 	requireEqual(t, "replaceable during a later upload", isReplaceable(1<<20), true)
 }
+
+func TestOverlappingUploadsGetNoThirdConnection(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		db, balancer := connectThroughLoadBalancer(t, startFakeCluster(t, "a"))
+		for range 2 {
+			connection := findConnection(db, balancer.address)
+			connection.activeCallCount.Add(1)
+			connection.mutex.Lock()
+			connection.largeSentBytes = 8 << 20
+			connection.mutex.Unlock()
+			go simulateProgressFrames(t.Context(), connection)
+			time.Sleep(3 * db.config.SilenceTimeout)
+			requireEqual(t, "connection count", balancer.connectionCount.Load(), 2)
+		}
+	})
+}

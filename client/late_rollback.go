@@ -9,15 +9,19 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// monitorRollbacks returns when c has failed. A rollback that waits behind other requests on a slow uplink
-// would keep its locks until the transaction's deadline, because the node leaves IdleTimeout to the client.
+// monitorRollbacks returns when c has failed. A rollback that waits behind a slow transfer would keep its locks until the
+// transaction's deadline, because the node leaves IdleTimeout to the client. During a large download, the node stops reading.
 func (c *connection) monitorRollbacks(pool *pool) {
 	var dueAt map[*call]time.Time
+	var previousByteCount int64
 	for waitForTick(c.ctx, pool.config.SilenceTimeout) == nil {
 		var due []*call
 		previous := dueAt
 		dueAt = map[*call]time.Time{}
-		for _, rollback := range c.listBlockedRollbacks() {
+		byteCount := c.receivedByteCount.Load()
+		isDownloading := byteCount-previousByteCount >= progressBytes
+		previousByteCount = byteCount
+		for _, rollback := range c.listBlockedRollbacks(isDownloading) {
 			var wasBlocked bool
 			if dueAt[rollback], wasBlocked = previous[rollback]; wasBlocked && time.Now().After(dueAt[rollback]) {
 				due = append(due, rollback)
@@ -36,11 +40,12 @@ func (c *connection) monitorRollbacks(pool *pool) {
 	}
 }
 
-// listBlockedRollbacks returns the unanswered rollbacks if over largeRequestBytes are outstanding. Their calls are never recycled.
-func (c *connection) listBlockedRollbacks() []*call {
+// listBlockedRollbacks returns the unanswered rollbacks if isDownloading is set or over largeRequestBytes are outstanding.
+// Their calls are never recycled.
+func (c *connection) listBlockedRollbacks(isDownloading bool) []*call {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.heartbeatDeadline.IsZero() || c.countOutstandingBytes() <= largeRequestBytes {
+	if c.heartbeatDeadline.IsZero() || (!isDownloading && c.countOutstandingBytes() <= largeRequestBytes) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.AppendSeq(slices.Clone(c.queue), maps.Values(c.sent)), func(call *call) bool { return !call.isRollback })

@@ -36,3 +36,10 @@ func TestTwoFastPingsOfAnUnusedConnectionLowerTheMinimumRoundTrip(t *testing.T) 
 		requireEqual(t, "minimum is lower", c.getMinRoundTrip() < time.Hour, isLower)
 	}
 }
+
+func TestPingsAfterARequestKeepTheMinimumRoundTrip(t *testing.T) {
+	c := &connection{roundTripMeter: roundTripMeter{minimum: time.Hour, pingSentAt: time.Now()}}
+	c.lastRequestID.Add(1)
+	c.countFrame(&parakvv1.ResponseFrame{})
+	requireEqual(t, "minimum", c.getMinRoundTrip(), time.Hour)
+}

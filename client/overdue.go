@@ -22,7 +22,7 @@ type overdueCommit struct {
 // evidence of lost contact: the response may be unread, or the node may still be aborting.
 //
 // The limit is measured by the cluster time in the node's frames. They arrive in order, so every earlier
-// response has been consumed by then, however late this process runs. Without frames, monitorSilence ends the wait.
+// response has been consumed by then, however late this process runs. Without complete frames, monitorSilence ends the wait.
 func (c *connection) waitForOverdueCommit(call *call, deadline time.Time) (isComplete bool) {
 	c.mutex.Lock()
 	if call.state != callSent {
@@ -38,6 +38,12 @@ func (c *connection) waitForOverdueCommit(call *call, deadline time.Time) (isCom
 	case <-overdue.released:
 		return false
 	}
+}
+
+func (c *connection) hasOverdueCommits() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.overdueCommits) > 0
 }
 
 // releaseOverdueCommits ends the waits whose limit is not after clusterTime, in the order of their start.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,8 @@ type loadBalancer struct {
 	connectionCount atomic.Int64
 	// rejectionCount further connections reach a backend that requires TLS.
 	rejectionCount atomic.Int64
+	// downlinkBytesPerSecond limits each new connection, unless it is zero.
+	downlinkBytesPerSecond atomic.Int64
 }
 
 func startLoadBalancer(t *testing.T, cluster *fakeCluster) *loadBalancer {
@@ -55,7 +58,26 @@ func (b *loadBalancer) forwardConnection(socket net.Conn) {
 		defer backend.Close()
 		_, _ = io.Copy(backend, socket)
 	}()
-	_, _ = io.Copy(socket, backend)
+	_, _ = io.Copy(throttledWriter{socket, b.downlinkBytesPerSecond.Load()}, backend)
+}
+
+type throttledWriter struct {
+	output         io.Writer
+	bytesPerSecond int64
+}
+
+func (w throttledWriter) Write(data []byte) (int, error) {
+	if w.bytesPerSecond == 0 {
+		return w.output.Write(data)
+	}
+	const packetBytes = 1400
+	for packet := range slices.Chunk(data, packetBytes) {
+		time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(w.bytesPerSecond))
+		if _, err := w.output.Write(packet); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
 func TestClientBehindALoadBalancerLeavesASlowNodeOnlyForAFastOne(t *testing.T) {

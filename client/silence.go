@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"runtime"
 	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
 // Silence is counted in ticks that this process handled, not in elapsed time, so
@@ -62,12 +64,17 @@ type silenceDetector struct {
 	// stallTickCount counts the ticks with isClusterStalled, which quietTickCount leaves out.
 	stallTickCount int
 	pingSent       bool
+	// partialFrameTickCount counts the ticks with progress since the latest complete frame.
+	partialFrameTickCount int
 }
 
 func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
-	if sample.receivedFrameCount != d.lastProgress.receivedFrameCount ||
-		sample.receivedByteCount-d.lastProgress.receivedByteCount >= progressBytes {
+	if sample.receivedFrameCount != d.lastProgress.receivedFrameCount {
 		*d = silenceDetector{lastProgress: sample}
+		return resultHealthy
+	}
+	if sample.receivedByteCount-d.lastProgress.receivedByteCount >= progressBytes {
+		*d = silenceDetector{lastProgress: sample, partialFrameTickCount: d.partialFrameTickCount + 1}
 		return resultHealthy
 	}
 	switch {
@@ -133,6 +140,10 @@ func (c *connection) monitorSilence(pool *pool) error {
 		result := detector.observeTick(sample)
 		if wasLate && !detector.pingSent {
 			pool.recordLateResponse()
+		}
+		// A frame that is slow to arrive withholds the node's cluster time, so the local bound replaces it.
+		if detector.partialFrameTickCount >= silenceTickCount && c.hasOverdueCommits() && pool.pickFast(pool.routes.Load(), c.node) != nil {
+			c.releaseOverdueCommits(c.clock.readMicroseconds() << parakvv1.TimestampNodeBits)
 		}
 		blockedTickCount := upload.observeTick(sample)
 		c.hasUploadProgress.Store(blockedTickCount > 0)

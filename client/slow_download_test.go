@@ -1,0 +1,87 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+// connectThroughSlowDownlink prefers the first node, from which the value of keyB takes about 20 s to arrive.
+func connectThroughSlowDownlink(t *testing.T, cluster *fakeCluster) *DB {
+	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+		response := respondWithSuccess(node, request)
+		if rows := response.GetGet().GetRows(); len(rows) > 0 && bytes.Equal(rows[0].Key, keyB) {
+			rows[0].Value = make([]byte, 1<<20)
+		}
+		return response
+	})
+	balancer := startLoadBalancer(t, cluster)
+	balancer.downlinkBytesPerSecond.Store(50_000)
+	endpoints := []string{balancer.address}
+	for _, node := range cluster.nodes[1:] {
+		endpoints = append(endpoints, node.address.Address)
+	}
+	return cluster.connect(t, Config{
+		Endpoints: endpoints, Zone: "a", DisableDiscovery: true, SilenceTimeout: defaultSilenceTimeout, IdleTimeout: parakvv1.DefaultIdleTimeout,
+	})
+}
+
+// startSlowDownload returns once the response is arriving. After one more frame, the fake node stops reading that stream.
+func startSlowDownload(t *testing.T, db *DB) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- dropValue(db.Get(t.Context(), keyB)) }()
+	time.Sleep(time.Second)
+	return result
+}
+
+func TestRollbackOvertakesADownload(t *testing.T) {
+	for name, endTransaction := range map[string]func(*Transaction){
+		"rollback":     (*Transaction).Rollback,
+		"idle timeout": func(*Transaction) { time.Sleep(parakvv1.DefaultIdleTimeout - time.Second) },
+	} {
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
+			cluster := startFakeCluster(t, "a")
+			db := connectThroughSlowDownlink(t, cluster)
+			txn := beginTransaction(t, db)
+			testcheck.RequireNoError(t, dropValue(txn.GetForUpdate(t.Context(), keyA)))
+			download := startSlowDownload(t, db)
+			endTransaction(txn)
+			time.Sleep(time.Second)
+			requireEqual(t, "rollback count", len(cluster.listRequests(isRollback)), 1)
+			testcheck.RequireNoError(t, <-download)
+		})
+	}
+}
+
+// checkCommitBehindDownload returns an error if a successful commit returns late.
+func checkCommitBehindDownload(t *testing.T, zones ...string) (violation error) {
+	const timeout = time.Second
+	cluster := startFakeCluster(t, zones...)
+	db := connectThroughSlowDownlink(t, cluster)
+	download, startedAt := startSlowDownload(t, db), time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	testcheck.RequireNoError(t, dropValue(db.Put(ctx, keyA, someValue)))
+	if elapsed := time.Since(startedAt); elapsed > timeout+maxResponseOverrun+defaultSilenceTimeout {
+		violation = fmt.Errorf("a commit with timeout=%v returned after elapsed=%v", timeout, elapsed)
+	}
+	testcheck.RequireNoError(t, <-download)
+	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
+	requireEqual(t, "coordinator", cluster.listRequests(isCommit)[0].node, cluster.nodes[0])
+	return violation
+}
+
+func TestOverdueCommitBehindADownloadAsksAnotherNode(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) { testcheck.RequireNoError(t, checkCommitBehindDownload(t, "a", "b")) })
+}
+
+func TestCommitOvertakesADownloadFromTheOnlyEndpoint(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		testcheck.ExpectFailure(t, "Go calls wait behind a slow download", checkCommitBehindDownload(t, "a"))
+	})
+}
