@@ -50,6 +50,6 @@ func TestTransactionWhoseWriteWaitsBehindAnUploadEndsAtItsIdleTimeout(t *testing
 		if len(cluster.listRequests(isRollback)) == 0 {
 			violation = fmt.Errorf("no rollback has arrived %v after the last call, with idle_timeout=%v", uploadDuration/2, idleTimeout)
 		}
-		testcheck.ExpectFailure(t, "A Go transaction's write behind an upload keeps its locks", violation)
+		testcheck.ExpectFailure(t, "A Go transaction's write behind a slow transfer keeps its locks", violation)
 	})
 }

@@ -31,5 +31,6 @@ the admission window, and repeats eight at a time with `IsBulk`, which that budg
 **Cost.** A refused get takes another round trip and lease query, and its block is read twice. An event loop then has at most eight in flight.
 
 **Not covered.** Only reading its block tells a value's size, so a small get still waits for the refusals of the requests ahead of it in the admission queue.
+`TestSmallReadPassesTheRefusalsOfABurstOfLargeGets` shows that with 8,000 gets, and is expected to fail.
 Scans, and gets that have waited for a lock, are never refused. A model that tested this fix showed both on real processes, too late for an attempt.
 `TestSmallReadPassesABurstOfLargeScans` and `TestBurstOfLargeReadsThatWaitedForALockIsLimited` are expected to fail.

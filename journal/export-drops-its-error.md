@@ -9,3 +9,5 @@
 **Fix.** Without a signal, the command restores the previous writer first.
 
 **Test.** `TestFailedExportWaitsForTheReaderOfItsError` fails without the fix. The finder's script passes.
+
+**Cost.** A failed export waits for the reader of standard error until a signal arrives, as other commands do.

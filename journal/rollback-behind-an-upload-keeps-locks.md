@@ -15,3 +15,4 @@
 **Cost.** A goroutine per connection, which scans the outstanding calls every 400 ms while a transaction may be open.
 
 **Still open.** A transaction whose own write waits behind an upload is not idle, and keeps its locks until that write is answered, a rollback or its deadline.
+`TestTransactionWhoseWriteWaitsBehindAnUploadEndsAtItsIdleTimeout` is expected to fail.

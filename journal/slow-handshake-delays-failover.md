@@ -8,6 +8,8 @@
 
 **Fix.** Before the first request, two consecutive pings lower it too. Later, a response or a heartbeat's answer could be mistaken for that of a ping.
 
-**Test.** `TestTwoFastPingsOfAnUnusedConnectionLowerTheMinimumRoundTrip`. The finder's script fails over after 340 ms.
+**Test.** `TestTwoFastPingsOfAnUnusedConnectionLowerTheMinimumRoundTrip` fails without the fix, and `TestPingsAfterARequestKeepTheMinimumRoundTrip` without its condition. The finder's script fails over after 340 ms.
+
+**Cost.** It adds no message. If the round trip of such a connection rises above 300 ms again, it counts as silent and reconnects, like one that opened on a fast link.
 
 **Limit.** A connection that sent requests only during the delay keeps the higher minimum until its next response.

@@ -6,7 +6,7 @@
 
 **Cause.** It lists the groups through a node that answered at its registered address, and there was none.
 
-**Fix.** It prints the nodes as unreachable, and says that the state of the ranges is unknown. It cannot say more, because a load balancer reaches no chosen node. `inspect` and `node abandon` need each node's answer, and keep their error.
+**Fix.** It prints the nodes as unreachable, and says that the state of the ranges is unknown. It cannot say more, because a load balancer reaches no chosen node. `node abandon` needs each node's answer, and keeps its error. `inspect` was [fixed in part](inspect-fails-behind-a-load-balancer.md) later.
 
 **Test.** `TestEndpointThatIsTheOnlyRouteGetsAReportWithoutGroups` fails without the fix.
 
