@@ -12,7 +12,7 @@ An export lacked those rows only while that node held the leases.
 | Copy every replica again after the upgrade | Not built. The source may be the incomplete one, and a node does not record which of its replicas were copied |
 | Compare digests at a log index | Not built. It needs a new log entry and new peer messages, and a rule for three different digests |
 
-**Procedure.** A drain of one zone and a stop of another leave all leases in the third, so [three exports compare the zones](../docs/operations.md#compare-the-zones).
-In that cluster of three nodes they lacked 195, 0 and 0 rows, and none after the one node had been emptied. It was run once. The case of three different exports was not run.
+**Procedure.** A drain of one zone and a stop of another leave all leases in the third, so [three scans compare the zones](../docs/operations.md#compare-the-zones).
+In that cluster of three nodes they lacked 195, 0 and 0 rows. The repair writes the differing keys again, because [emptying a zone can lose them](zone-comparison-empties-the-only-complete-zone.md).
 
 **Test.** `TestReplicaThatWasCopiedWithoutARowServesIt` is the expected failure. It deletes the row from one store instead of running an old build, and also requires that emptying the node repairs the group.

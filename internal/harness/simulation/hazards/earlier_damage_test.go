@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -33,10 +34,43 @@ func TestReplicaThatWasCopiedWithoutARowServesIt(t *testing.T) {
 	s.transferLease(bob, incomplete)
 	testcheck.ExpectFailure(t, "A replica that an earlier build copied can lack rows", s.checkSavings())
 
-	// The documented repair empties the node.
+	// A rebuild from complete replicas has the row.
 	incomplete.Wipe()
 	s.healFaults()
 	s.requireSuccess(s.checkSavings())
+}
+
+// The repair in docs/operations.md relies on this, whichever replica holds the lease.
+func TestWriteRepairsAKeyThatOnlyOneReplicaHas(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		for _, leaseholderHasRow := range []bool{false, true} {
+			t.Run(fmt.Sprintf("is_deleted=%t,leaseholder_has_row=%t", isDeleted, leaseholderHasRow), func(t *testing.T) {
+				s := startScript(t).openSavings()
+				s.waitUntilConverged()
+				complete, second, third := s.getInitialMembers(bob)
+				span := kv.Span{Start: []byte(bobSavings), End: []byte(carol)}
+				second.ClearRows(span)
+				third.ClearRows(span)
+				if s.runFor(time.Second); !leaseholderHasRow {
+					s.transferLease(bob, second)
+				}
+				requireEqual(s, "leaseholder_has_row", s.checkSavings() == nil, leaseholderHasRow)
+				write := makePut(bobSavings, "0")
+				if isDeleted {
+					write = makeDelete(bobSavings)
+				}
+				s.commitBatch(write)
+				for _, host := range []*simulation.Host{third, complete, second} {
+					s.transferLease(bob, host)
+					row := s.submitGet(bobSavings).awaitSuccess().GetGet().GetRows()[0]
+					requireEqual(s, "exists", row.GetExists(), !isDeleted)
+				}
+
+				// The script's final comparison includes old versions.
+				complete.Wipe()
+			})
+		}
+	}
 }
 
 // The edit leaves the state that followed a join with amended routes: the handover has ended, and its range has the source's route.
