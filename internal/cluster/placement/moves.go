@@ -107,10 +107,12 @@ func (r *round) findLaggingNode(group *directory.Group) kv.NodeID {
 		return slices.Contains(r.groups[group.ID].HealthyVoters, id) && r.isAvailable(id.Node())
 	})
 	if len(unhealthy) > 1 && !slices.ContainsFunc(unhealthy, func(id kv.ReplicaID) bool {
-		return !r.isAvailable(id.Node()) || !r.fullDisks[id.Node()].needsEvacuation
+		return !r.isAvailable(id.Node()) || !r.isDiskFull(id.Node())
 	}) {
-		// Replicas on exhausted disks would wait for each other, so the first with a receiver moves.
-		unhealthy = slices.DeleteFunc(unhealthy, func(id kv.ReplicaID) bool { return slices.Contains(r.Planner.members, id.Node()) })
+		// Replicas on exhausted disks and log-only nodes would wait for each other, so the first exhausted one with a receiver moves.
+		unhealthy = slices.DeleteFunc(unhealthy, func(id kv.ReplicaID) bool {
+			return !r.fullDisks[id.Node()].needsEvacuation || slices.Contains(r.Planner.members, id.Node())
+		})
 		unhealthy = unhealthy[:min(len(unhealthy), 1)]
 	}
 	if len(unhealthy) != 1 || (r.next.FindNode(unhealthy[0].Node()).IsMember() && !r.isAvailable(unhealthy[0].Node())) {
