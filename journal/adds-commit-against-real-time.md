@@ -8,17 +8,33 @@ Fresh reads were right, and the history was serializable.
 **Cause.** An expired promise steps the clocks of one group by 50 ms, and the first transaction commits at its highest stamp. The balance's leaseholder has seen neither the step nor the outcome. Any other write
 would wait for that outcome, but an add is stamped beside the pending one.
 
-**Fix.** A stamp plus the time since its Prepare was sent bounds that leaseholder's clock. If the commit timestamp exceeds the lowest such bound, the coordinator sends its clock to the leaseholders of its adds,
-and responds once they have answered, or after 100 ms.
+**First fix, replaced.** It took a stamp plus the time since its Prepare was *sent* for that leaseholder's clock, and sent the coordinator's clock if the commit timestamp was higher. That estimate
+is an upper bound. A model that tested it showed that a lock wait hid the step, and so did a delayed Prepare. `GetOutcome` was not covered, and the clock request gave up after 100 ms.
 
-A model that tested this fix showed that an open transaction's lock wait hid the step. After such a wait, the stamp counts from its response, which can cost a needless round trip.
-`TestAddsOnOneKeyKeepTheirOrderAfterALockWaitAndAClockStep` fails without that.
+**Fix.** The coordinator keeps a lower bound of each clock that has stamped an add: the stamp, or the node's latest frame, plus the time since its *receipt*, less the slew and 1/16 for drift.
+The response waits until the bounds pass the commit timestamp. If that takes over 10 ms and over a round, it waits for a clock request instead, for up to 1 s. A frame counts for at most 10 ms above the stamp,
+because its sender may have lost the lease before a step. The rule applies where the response is sent, so it also covers a commit that a recovery has decided, and delays no resolution.
+`GetOutcome` raises the clocks of all groups of a record that still exists.
 
-**Still open.** A step that is shorter than the Prepare's own delay, or than a staged commit's lock wait, goes unnoticed. So does any step if the client learns the outcome from the record, or if those 100 ms pass. The leaseholder cannot know a commit timestamp without a message
-that follows the last stamp, so a complete fix needs a second round trip in every transfer. A trial of that passed both tests, and raised a simulated transfer from 3.3 to 5.9 ms. It is not kept,
-because a commit in one round trip is itself a promise.
+**Rejected.** Without an assumption about clocks, the leaseholder needs a message that follows the last stamp, which is a second round trip in every transfer. A trial raised a simulated transfer from 3.3 to 5.9 ms,
+and a commit in one round trip is itself a promise. It would also withhold a commit's response for as long as a leaseholder is unreachable.
 
-**Tests.** `TestAddsOnOneKeyKeepTheirOrderAfterAClockStep` fails without the fix, and `TestAddsOnOneKeyKeepTheirOrderIfADelayHidesTheClockStep` is the expected failure. The finder's script finds no inversion in 727 pairs.
-`TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock` now delays its Prepares, because the fix removed the lag that it sets up.
+**Still open.** In each case, the second add's coordinator must lag too, and no current frame may reach the leaseholder first. Only the first case has a test; the others follow from the code.
 
-**Cost.** One more round trip for a commit that sees a step. Without one, the simulated latency is unchanged.
+- The leaseholder's monotonic clock stops or runs over 5% slow during the commit, while the coordinator's runs.
+- The clock request gets no response. The commit then responds after 1 s or just before its deadline, and the lag matters if it exceeds that wait.
+- The lease or the range moves after the stamp, to a node that lags the former leaseholder because all frames since a step were delayed.
+
+**Tests.** These failed with the first fix, by 1.4 to 91 ms: `TestAddsOnOneKeyKeepTheirOrderIfADelayHidesTheClockStep`, `TestAddsOnOneKeyKeepTheirOrderAfterTheLockWaitOfAStagedCommit`,
+`TestAddsOnOneKeyKeepTheirOrderAfterAnOutcomeQuery` and `TestAddsOnOneKeyKeepTheirOrderIfTheClockRequestGetsNoResponse`. `TestAddsOnOneKeyKeepTheirOrderIfTheirLeaseholdersClockIsFrozen` is the expected failure.
+The two finders' scripts find no inversion in 449 and 1,191 pairs. A history checker that also orders adds passed 150 seeds with either fix, so it is not kept.
+`TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock` relied on the hidden step. It now scans after an acknowledged put, and after a committed add whose response is held.
+
+**Cost.** Simulated transfers on 15 nodes, in ms:
+
+| Load | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| 1,000 per second | 3.45 | 3.49 | 3.88 | 4.13 |
+| 21 per second | 3.34 | 3.63 | 5.74 | 5.72 |
+
+A commit whose stamps lie far apart waits for about 1/15 of that distance, and from about 150 ms for a clock request. `GetOutcome` of a commit takes one or two more requests.

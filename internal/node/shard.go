@@ -117,6 +117,7 @@ func (s *shard) tick() {
 		s.reportOutages()
 		s.countDeltas()
 	}
+	s.coordinator.SendDueResponses()
 	s.startQueuedRequests()
 	s.coordinator.SendDuePieces()
 }
@@ -132,7 +133,8 @@ func (s *shard) finishBatch() time.Duration {
 	s.flush()
 	s.host.CommitWrites()
 	s.coordinator.RecycleTransactions()
-	return min(s.host.LimitToFollowerWait(s.host.LimitToApplyTime(s.getNextTickTime())), s.resolver.GetNextSendTime(), s.coordinator.GetNextPieceTime())
+	dueAt := min(s.resolver.GetNextSendTime(), s.coordinator.GetNextPieceTime(), s.coordinator.GetNextResponseTime())
+	return min(s.host.LimitToFollowerWait(s.host.LimitToApplyTime(s.getNextTickTime())), dueAt)
 }
 
 func (s *shard) getNextTickTime() time.Duration {

@@ -84,6 +84,8 @@ type peer struct {
 	lag peerLag
 	// echoedSentAt is when the latest heartbeat or wire.ClockProbe with a response was sent, or zero.
 	echoedSentAt atomic.Int64
+	// clockBound is the ClockBound of the latest frame from the peer, or zero.
+	clockBound atomic.Int64
 
 	exchange // control loop only
 	acceptedRun
@@ -231,6 +233,7 @@ func (t *Tracker) GetDirectoryVersion(node kv.NodeID) uint64 {
 func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader, hasData bool) {
 	t.config.Clock.Observe(header.Clock)
 	p := t.getOrCreatePeer(from)
+	p.clockBound.Store(int64(makeClockBound(header.Clock, t.config.ReadMonotonic())))
 	if p.directoryVersion.Load() != header.DirectoryVersion {
 		p.directoryVersion.Store(header.DirectoryVersion)
 	}

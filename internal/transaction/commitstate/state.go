@@ -16,7 +16,7 @@ const (
 	Deciding
 	// Aborting is certain not to commit. It may still read to confirm a failed condition.
 	Aborting
-	// Committed has responded. In it and the remaining states, every further step fails.
+	// Committed has responded, or only waits for clocks to do so. In it and the remaining states, every further step fails.
 	Committed
 	// Aborted has responded with a definite error.
 	Aborted

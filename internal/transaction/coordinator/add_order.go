@@ -1,77 +1,153 @@
 package coordinator
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
-	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 // An add does not wait for the pending adds on its key. If its leaseholder's clock lags the commit timestamp of an
-// acknowledged one, it commits below that one. So a commit that sees such a lag raises those clocks before it responds.
+// acknowledged one, it commits below that one. So a commit holds its response until those clocks have passed its
+// timestamp. Its record and its resolution do not wait for that.
 
-// clockRaiseTimeout keeps a failed leaseholder from delaying a replicated commit for a whole failover.
-const clockRaiseTimeout = 100 * time.Millisecond
+const (
+	// maxCommitWait, or a round of consensus if that is longer, is the longest wait that is preferred to raiseClocks.
+	maxCommitWait = 10 * time.Millisecond
+	// clockRaiseTimeout exceeds a failover, and the step of cluster time at a restart.
+	clockRaiseTimeout = time.Second
+)
 
-// clockBound estimates the slowest clock that has stamped a lock, unless that clock has stepped since.
-type clockBound struct {
-	// firstSentAt precedes the sending of every unacknowledged Prepare.
-	firstSentAt time.Duration
-	// origin is the bound at a monotonic time of zero. It is zero before the first stamp.
-	origin hlc.Timestamp
+// addClocks bounds the clocks that have stamped a transaction's adds. A zero bound stands for no clock.
+type addClocks struct {
+	highestStamp hlc.Timestamp
+	// highestBound is for the clock of highestStamp, and otherBound is the lowest for all other stamps.
+	highestBound, otherBound liveness.ClockBound
 }
 
-func (b *clockBound) recordStamp(stamp hlc.Timestamp, stampedAt time.Duration) {
-	if origin := stamp.Add(-stampedAt); b.origin == 0 || origin < b.origin {
-		b.origin = origin
+func selectLowerBound(left, right liveness.ClockBound) liveness.ClockBound {
+	return min(cmp.Or(left, right), cmp.Or(right, left))
+}
+
+func (a *addClocks) recordStamp(stamp hlc.Timestamp, bound liveness.ClockBound) {
+	if stamp > a.highestStamp {
+		a.highestStamp, a.highestBound, bound = stamp, bound, a.highestBound
+	}
+	a.otherBound = selectLowerBound(a.otherBound, bound)
+}
+
+// getTimeAbove returns the monotonic time from which all the clocks issue stamps above commitTimestamp.
+func (a *addClocks) getTimeAbove(commitTimestamp hlc.Timestamp) time.Duration {
+	bound := a.otherBound
+	if a.highestStamp < commitTimestamp {
+		bound = selectLowerBound(bound, a.highestBound)
+	}
+	if bound == 0 {
+		return 0
+	}
+	return bound.GetTimeAbove(commitTimestamp)
+}
+
+// commitWait is a committed transaction that responds at dueAt.
+type commitWait struct {
+	transaction *transaction
+	dueAt       time.Duration
+}
+
+func (t *transaction) selectPrepareHandler(prepare *wire.Prepare) router.Handler {
+	for index := range prepare.Writes {
+		if prepare.Writes[index].IsCommutative() {
+			return t.buffers.handleAddResult
+		}
+	}
+	return t.buffers.handlePrepareResult
+}
+
+// handleAddResult is handlePrepareResult for a Prepare with an add.
+func (t *transaction) handleAddResult(response wire.Message) {
+	if result, hasResponse := response.(*wire.PrepareResult); hasResponse && result.Status == wire.PrepareReplicated {
+		t.addClocks.recordStamp(result.LockTimestamp, t.context.Liveness.GetClockBound(result.LockTimestamp))
+	}
+	t.handlePrepareResult(response)
+}
+
+// respondAfterAddClocks responds to the commit once no later add on its keys can be stamped below it.
+func (t *transaction) respondAfterAddClocks() {
+	t.isResponseHeld = true
+	dueAt := t.addClocks.getTimeAbove(t.machine.GetTimestamp())
+	switch wait := dueAt - t.context.ReadMonotonic(); {
+	// A stamp is unknown if a recovery has committed the transaction.
+	case t.machine.CountUnreplicated() > 0 || wait > max(maxCommitWait, t.context.Liveness.GetRoundTime()):
+		t.raiseClocks(t.machine.GetTimestamp(), t.listAddGroups, t.commitDeadline-parakvv1.MinCommitTimeout, t.releaseResponse)
+	case wait > 0:
+		index, _ := slices.BinarySearchFunc(t.commitWaits, dueAt, func(other commitWait, dueAt time.Duration) int { return cmp.Compare(other.dueAt, dueAt) })
+		t.commitWaits = slices.Insert(t.commitWaits, index, commitWait{t, dueAt})
+	default:
+		t.releaseResponse()
 	}
 }
 
-func (t *transaction) handleReplicatedPrepare(stamp hlc.Timestamp) {
-	event := commitstate.Event{Kind: commitstate.PrepareReplicated, Timestamp: stamp}
-	stampedAt := t.slowestClock.firstSentAt
-	if t.hasWaited && t.getState() != commitstate.Staged {
-		stampedAt = t.context.Now // The wait would hide a step. This errs toward a needless round trip.
-	}
-	t.slowestClock.recordStamp(stamp, stampedAt)
-	timestamp := max(stamp, t.machine.GetTimestamp())
-	if t.getState() == commitstate.Staged && t.machine.CountUnreplicated() == 1 && timestamp > t.slowestClock.origin.Add(t.context.Now) {
-		t.raiseAddClocks(timestamp, event)
-		return
-	}
-	t.applyEvent(event)
-	t.resumeRejection()
+func (t *transaction) releaseResponse() {
+	t.isResponseHeld = false
+	t.responses.respondCommitted(t.takeStep(), t.machine.GetTimestamp())
+	t.runSteps()
 }
 
-// raiseAddClocks applies the last Prepare's event once the leaseholders of the adds have received a clock of at least timestamp.
-// To the commit protocol, that equals a delay of the Prepare's response.
-func (t *transaction) raiseAddClocks(timestamp hlc.Timestamp, event commitstate.Event) {
-	var groups []kv.GroupID
+// GetNextResponseTime returns when SendDueResponses has work.
+func (c *Coordinator) GetNextResponseTime() time.Duration {
+	if len(c.commitWaits) == 0 {
+		return math.MaxInt64
+	}
+	return c.commitWaits[0].dueAt
+}
+
+// SendDueResponses must run in each batch of events.
+func (c *Coordinator) SendDueResponses() {
+	count := 0
+	for ; count < len(c.commitWaits) && c.commitWaits[count].dueAt <= c.context.Now; count++ {
+		c.commitWaits[count].transaction.releaseResponse()
+	}
+	c.commitWaits = slices.Delete(c.commitWaits, 0, count)
+}
+
+func (t *transaction) listAddGroups() (groups []kv.GroupID) {
 	for index := range t.keys {
 		if write := &t.keys[index].write; write.IsCommutative() {
 			groups = append(groups, t.context.Directory.FindGroup(write.Key))
 		}
 	}
-	slices.Sort(groups)
-	groups = slices.Compact(groups)
+	return groups
+}
+
+// raiseClocks calls done once the leaseholders of listGroups have received a clock of at least timestamp, or
+// are unavailable, and at the latest at deadline or after clockRaiseTimeout. A handover repeats listGroups.
+func (c *Coordinator) raiseClocks(timestamp hlc.Timestamp, listGroups func() []kv.GroupID, deadline time.Duration, done func()) {
+	groups := slices.Compact(slices.Sorted(slices.Values(listGroups())))
 	pendingCount := len(groups)
-	if pendingCount == 0 {
-		t.applyEvent(event)
+	if pendingCount == 0 || c.context.Now >= deadline {
+		done()
 		return
 	}
-	t.context.Clock.Observe(timestamp) // Each frame's header carries the clock.
+	deadline = min(deadline, c.context.Now+clockRaiseTimeout)
+	c.context.Clock.Observe(timestamp) // Each frame's header carries the clock.
+	var calls router.CallSet
+	handle := func(response wire.Message) {
+		if _, isMoved := response.(*router.Moved); isMoved {
+			calls.Cancel(c.router)
+			c.raiseClocks(timestamp, listGroups, deadline, done)
+		} else if pendingCount--; pendingCount == 0 {
+			done()
+		}
+	}
 	for _, group := range groups {
-		t.calls.Start(t.router, &router.Call{
-			Group: group, Request: &wire.ReadClock{Generation: t.context.Directory.Groups[group].Generation}, Deadline: t.context.Now + clockRaiseTimeout,
-			Handle: func(wire.Message) {
-				if pendingCount--; pendingCount == 0 {
-					t.applyEvent(event)
-				}
-			},
-		})
+		request := &wire.ReadClock{Generation: c.context.Directory.Groups[group].Generation}
+		calls.Start(c.router, &router.Call{Group: group, Request: request, Deadline: deadline, Handle: handle})
 	}
 }

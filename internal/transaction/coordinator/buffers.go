@@ -24,6 +24,7 @@ type transactionBuffers struct {
 	transaction transaction
 	// The handlers are bound to transaction once, because a method value allocates.
 	handlePrepareResult, handleRecordOutcome router.Handler
+	handleAddResult                          router.Handler
 	handleWaiting, stageCommit               func()
 	markLogExhausted                         func()
 
@@ -50,7 +51,7 @@ func (c *Coordinator) allocateTransaction() *transaction {
 	t := &b.transaction
 	if b.handleWaiting == nil {
 		b.handlePrepareResult, b.handleRecordOutcome, b.handleWaiting = t.handlePrepareResult, t.handleRecordOutcome, t.handleWaiting
-		b.stageCommit, b.markLogExhausted = t.stageCommit, t.markLogExhausted
+		b.handleAddResult, b.stageCommit, b.markLogExhausted = t.handleAddResult, t.stageCommit, t.markLogExhausted
 	}
 	*t = transaction{
 		Coordinator: c, buffers: b, steps: b.steps[:0], calls: router.MakeCallSet(b.calls[:0]),

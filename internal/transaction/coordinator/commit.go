@@ -21,7 +21,9 @@ const (
 type commitState struct {
 	machine      commitstate.Machine
 	lastSequence command.Sequence
-	slowestClock clockBound
+	addClocks    addClocks
+	// isResponseHeld is set from the commit until its response, during which the transaction keeps its steps and keys.
+	isResponseHeld bool
 	// lockedGroups has every group that may hold a lock, with duplicates.
 	lockedGroups []kv.GroupID
 	// unsentSpans is nil, or the parts of readSpans that no piece has sent. It then has at least one.
@@ -149,13 +151,9 @@ func (t *transaction) stageCommit() {
 }
 
 func (t *transaction) sendPrepares(prepares []prepareCall, kind commitstate.EventKind) {
-	if t.machine.CountUnreplicated() == 0 {
-		t.slowestClock.firstSentAt = t.context.Now
-	}
-	handle, onWaiting := t.buffers.handlePrepareResult, t.buffers.handleWaiting
 	for index := range prepares {
-		call := &prepares[index].call
-		call.Request, call.Deadline, call.Handle, call.OnWaiting = &prepares[index].request, noDeadline, handle, onWaiting
+		call, handle := &prepares[index].call, t.selectPrepareHandler(&prepares[index].request)
+		call.Request, call.Deadline, call.Handle, call.OnWaiting = &prepares[index].request, noDeadline, handle, t.buffers.handleWaiting
 		prepares[index].request.IsUnstaged = kind == commitstate.PreparesSent || kind == commitstate.FirstRoundSent
 		t.lockedGroups = append(t.lockedGroups, call.Group)
 		t.calls.Start(t.router, call)
@@ -173,7 +171,8 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 	case !hasResponse:
 		t.abort(t.newPrepareTimeoutError())
 	case result.Status == wire.PrepareReplicated:
-		t.handleReplicatedPrepare(result.LockTimestamp)
+		t.applyEvent(commitstate.Event{Kind: commitstate.PrepareReplicated, Timestamp: result.LockTimestamp})
+		t.resumeRejection()
 	case result.Status == wire.PrepareConflict || result.Status == wire.PrepareConditionFailed || result.Status == wire.PrepareQueueFull:
 		t.handleRejection(result)
 	case result.Status == wire.PrepareDiskFull:

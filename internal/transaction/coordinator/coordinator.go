@@ -49,6 +49,8 @@ type Coordinator struct {
 	// refusingGroups have had a full or exhausted log, and have committed no write of this loop since.
 	refusingGroups map[kv.GroupID]bool
 	timers         []timer
+	// commitWaits is ordered by dueAt.
+	commitWaits []commitWait
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
 	conflictLimit conflictLimit

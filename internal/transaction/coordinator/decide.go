@@ -96,8 +96,7 @@ func (t *transaction) respondCommitted() {
 		t.conflictLimit.openCount--
 		t.conflictLimit.commitCount++
 	}
-	t.responses.respondCommitted(t.takeStep(), t.machine.GetTimestamp())
-	t.runSteps()
+	t.respondAfterAddClocks()
 }
 
 func (t *transaction) respondAmbiguous() {

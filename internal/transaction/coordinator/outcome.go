@@ -4,7 +4,11 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
 )
 
 var outcomeNames = map[wire.Status]parakvv1.Outcome{
@@ -28,9 +32,30 @@ func (c *Coordinator) serveGetOutcome(request *parakvv1.GetOutcomeRequest, deadl
 		case outcome.Status == wire.StatusUnknown:
 			c.runAfter(outcomeRetryInterval, func() { c.serveGetOutcome(request, deadline, respond) })
 		default:
-			respond(&parakvv1.Response{Body: &parakvv1.Response_GetOutcome{GetOutcome: &parakvv1.GetOutcomeResponse{
+			result := &parakvv1.Response{Body: &parakvv1.Response_GetOutcome{GetOutcome: &parakvv1.GetOutcomeResponse{
 				Outcome: outcomeNames[outcome.Status], CommitTimestamp: uint64(outcome.Timestamp),
-			}}})
+			}}}
+			if outcome.Status != wire.StatusCommitted {
+				respond(result)
+				return
+			}
+			// Half of the remaining time is kept for the response.
+			c.raiseLockClocks(&meta, outcome.Timestamp, deadline-(deadline-c.context.Now)/2, func() { respond(result) })
 		}
+	})
+}
+
+// raiseLockClocks is raiseClocks for the groups in which a committed transaction may have a pending add.
+// Without a record it has none, because the record outlives every lock.
+func (c *Coordinator) raiseLockClocks(meta *command.Transaction, commitTimestamp hlc.Timestamp, deadline time.Duration, done func()) {
+	deadline = min(deadline, c.context.Now+clockRaiseTimeout)
+	request := &wire.Inspect{ID: meta.ID, RecordKey: meta.RecordKey, IsReadOnly: true}
+	c.router.Call(c.context.Directory.FindGroup(meta.RecordKey), request, deadline, func(response wire.Message) {
+		if outcome, hasResponse := response.(*wire.Outcome); !hasResponse || outcome.Record == nil {
+			done()
+			return
+		}
+		record := wire.Retain(response).(*wire.Outcome).Record
+		c.raiseClocks(commitTimestamp, func() []kv.GroupID { return recovery.ListRecordGroups(c.context.Directory, meta.RecordKey, record) }, deadline, done)
 	})
 }

@@ -86,7 +86,7 @@ func (t *transaction) reroutePrepare(prepare *wire.Prepare, handle router.Handle
 	t.applyEvent(commitstate.Event{Kind: commitstate.PreparesSent, PrepareCount: pendingCount})
 	for _, part := range parts[1:] {
 		t.sendPart(part, func(response wire.Message) {
-			t.handlePrepareResult(response)
+			t.selectPrepareHandler(&part.request)(response)
 			// A replicated part may have ended the wait of a deferred rejection.
 			if result, hasResponse := response.(*wire.PrepareResult); !hasResponse || result.Status != wire.PrepareReplicated || !t.getState().CanAbort() {
 				return

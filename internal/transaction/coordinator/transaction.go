@@ -154,6 +154,9 @@ func (t *transaction) getRollbackError() *parakvv1.Error {
 
 // runSteps starts queued steps until one has to wait.
 func (t *transaction) runSteps() {
+	if t.isResponseHeld {
+		return
+	}
 	for len(t.steps) > 0 && !t.isStepRunning && t.getState() == commitstate.Open {
 		t.isStepRunning = true
 		t.startStep(t.steps[0])
@@ -303,6 +306,7 @@ func (t *transaction) checkWound() {
 func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	now := t.context.Now
 	switch {
+	case t.isResponseHeld:
 	case t.deferredAbort != nil:
 		if now >= t.deferredAbort.resumeAt || t.isAbortUrgent() {
 			t.resumeAbort()

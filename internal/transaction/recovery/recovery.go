@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -207,12 +208,17 @@ func (j *job) FinishResolution() { delete(j.jobs, jobKey{j.id, string(j.recordKe
 
 // ListLockGroups implements LockHolder.
 func (j *job) ListLockGroups() []kv.GroupID {
-	d, version := j.context.Directory, j.record.DirectoryVersion
-	groups := d.AppendGroupsSince(nil, j.recordKey, version)
-	for _, write := range j.record.InFlight {
+	return ListRecordGroups(j.context.Directory, j.recordKey, j.record)
+}
+
+// ListRecordGroups returns the groups, with duplicates, to which d assigns a key that the transaction of record may have locked.
+func ListRecordGroups(d *directory.Directory, recordKey []byte, record *command.Record) []kv.GroupID {
+	version := record.DirectoryVersion
+	groups := d.AppendGroupsSince(nil, recordKey, version)
+	for _, write := range record.InFlight {
 		groups = d.AppendGroupsSince(groups, write.Key, version)
 	}
-	for _, key := range j.record.LockKeys {
+	for _, key := range record.LockKeys {
 		groups = d.AppendGroupsSince(groups, key, version)
 	}
 	return groups

@@ -28,30 +28,38 @@ func TestReadSeesAnAcknowledgedIntentStampedAboveItsSnapshot(t *testing.T) {
 
 func TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock(t *testing.T) {
 	// A page that may need a token asks for the clocks first.
-	for name, limit := range map[string]uint32{"without clocks": 0, "with clocks": 10} {
+	for name, variant := range map[string]struct {
+		limit uint32
+		write *parakvv1.Operation
+	}{
+		"put without clocks": {0, makePut(bob, "110")},
+		"put with clocks":    {10, makePut(bob, "110")},
+		"add without clocks": {0, makeAdd(bob, 10)},
+		"add with clocks":    {10, makeAdd(bob, 10)},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
 			fastHost, _, _ := s.getInitialMembers(alice)
 			slowHost, _, _ := s.getInitialMembers(bob)
 			// Only the nodes of alice's group and the coordinator learn of the fast clock.
 			s.blockLinks(s.cluster.Hosts[:3], append(slices.Clone(s.cluster.Hosts[3:6]), s.observer))
-			// The delay of the Prepares hides the step from the coordinator, which would otherwise raise the slow clock.
-			const clockStep = 200 * time.Millisecond
-			delayed := s.holdMessages(messages{class: prepares, from: s.coordinator})
-			transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
-			delayed.awaitMessage()
-			s.runFor(clockStep + 10*time.Millisecond)
-			s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(clockStep))
+			s.injectFrame(s.rival, fastHost, fastHost.GetNode().ReadClusterTime().Add(200*time.Millisecond))
 			resolution := s.holdMessages(messages{class: outcomes, key: bob})
-			delayed.releaseMessages()
-			commitTimestamp := transfer.requireCommit()
-			scan := s.submitScan(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob), End: []byte(carol)}, Limit: limit})
+			clockRaise := s.holdMessages(messages{class: clockReads, key: bob, from: s.coordinator})
+			aliceReplies := s.recordMessages(messages{class: prepareReplies, key: alice})
+			transfer := s.submitBatch(s.coordinator, makeAdd(alice, -10), variant.write)
+			commitTimestamp := aliceReplies.awaitPrepareStatus(wire.PrepareReplicated)
+			// A committed add has no response until the slow clock is raised.
+			s.waitUntil("the transfer is committed", func() bool { return transfer.IsDone() || clockRaise.countMessages() > 0 })
+			scan := s.submitScan(&parakvv1.ScanRequest{Span: &parakvv1.Span{Start: []byte(bob), End: []byte(carol)}, Limit: variant.limit})
 			s.awaitEvent("lock_wait")
 			requireBelow(s, "leaseholder_clock", slowHost.GetNode().ReadClusterTime(), commitTimestamp)
 			requireBelow(s, "observer_clock", s.observer.GetNode().ReadClusterTime(), commitTimestamp)
 
 			resolution.releaseMessages()
 			requireEqual(s, "rows", formatRows(scan.awaitPage().Rows), "bob=110")
+			clockRaise.releaseMessages()
+			requireEqual(s, "commit_timestamp", transfer.requireCommit(), commitTimestamp)
 		})
 	}
 }
