@@ -30,3 +30,4 @@ it fixes only reads, and also delays the redirects of a leader that has just los
 - A longer lease. It moves the affected round trips, and lengthens each failover.
 
 **Test.** `TestLapsingLeaseServesACoordinatorInAnotherZone` passes at 355 ms, and is an expected failure at 365 ms, for gets and for puts.
+`TestFreshReadOutlastsTheLeaseLapsesOfTheLastTwoVoters` shows it too, with `-seed 5` at 365 ms: after the first read, each of about 90 deliveries is redirected before a lease query.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	voteSyncCount = 2
 	// maxVoteExtension covers the syncs of a vote on a disk whose slowness is not measured yet.
 	maxVoteExtension = 2 * time.Second
+	// maxRoundTripTimeout exceeds every round trip with which a leader can get a lease.
+	maxRoundTripTimeout = 500 * time.Millisecond
 	// transferContext marks the votes of a lease transfer in etcd raft.
 	transferContext = "CampaignTransfer"
 )
@@ -93,7 +96,7 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 		r.support.epoch = 0
 		if isTransfer {
 			// observeOwnVote runs only once the vote is durable, and a tick may come first.
-			r.campaignTimer = campaignTimer{r.context.Now + voteTimeout, voteSyncCount}
+			r.campaignTimer = campaignTimer{r.context.Now + r.extendToRoundTrip(voteTimeout), voteSyncCount}
 		}
 		r.activate()
 	}
@@ -112,11 +115,23 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 // candidate usually has a shorter log, so this replica campaigns at once.
 func (r *Replica) observeOwnVote(granted bool) {
 	if granted {
-		r.scheduleCampaign(voteTimeout, voteSyncCount)
+		r.scheduleCampaign(r.extendToRoundTrip(voteTimeout), voteSyncCount)
 	} else if r.preVoteInterval == 0 && r.role == raft.StateFollower {
 		r.campaignTimer = campaignTimer{campaignAt: r.context.Now}
 	}
 	r.activate()
+}
+
+// extendToRoundTrip returns timeout, unless even the nearest voter may need longer to respond.
+func (r *Replica) extendToRoundTrip(timeout time.Duration) time.Duration {
+	var least time.Duration
+	for _, id := range r.membership.Voters {
+		if r.isReachablePeer(id) {
+			roundTrip := r.context.Liveness.GetLeastRoundTrip(id.Node())
+			least = min(cmp.Or(least, roundTrip), roundTrip)
+		}
+	}
+	return max(timeout, min(least*3/2, maxRoundTripTimeout))
 }
 
 // scheduleCampaign applies the same jitter to delay and syncCount.

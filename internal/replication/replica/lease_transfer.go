@@ -126,7 +126,7 @@ func (r *Replica) startTransfer(target kv.ReplicaID) {
 	if r.leaseholder != nil {
 		r.leaseholder.Flush()
 	}
-	r.leadership.transferDeadline = r.context.Now + transferTimeout + 2*r.context.Liveness.GetSyncWait(target.Node())
+	r.leadership.transferDeadline = r.context.Now + r.extendToRoundTrip(transferTimeout) + 2*r.context.Liveness.GetSyncWait(target.Node())
 	r.replayAndGetRaft().TransferLeader(uint64(target))
 	r.context.Metrics.Count(metrics.LeaseTransferred)
 	r.ScheduleFlush()

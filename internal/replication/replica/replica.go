@@ -284,7 +284,7 @@ func (r *Replica) observeRole() {
 		r.beginLeadership()
 	case raft.StateCandidate:
 		r.support = support{}
-		r.scheduleCampaign(voteTimeout, voteSyncCount)
+		r.scheduleCampaign(r.extendToRoundTrip(voteTimeout), voteSyncCount)
 	}
 	r.activate()
 }

@@ -134,3 +134,21 @@ func TestLapsingLeaseServesACoordinatorInAnotherZone(t *testing.T) {
 		})
 	}
 }
+
+// A replica that gave up before the other's response would start a campaign, which can split the vote.
+func TestLastTwoVotersCompleteALeaseTransferOnASlowLink(t *testing.T) {
+	const roundTrip = 340 * time.Millisecond
+	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{RepairDelay: time.Hour}})
+	first, stopped, second := s.getInitialMembers(bob)
+	killHosts(stopped)
+	s.congestZones(roundTrip/2, first.Zone, stopped.Zone, second.Zone)
+	for range 5 {
+		for _, target := range []*simulation.Host{second, first} {
+			s.startLeaseTransfer(bob, target)
+			startedAt := s.cluster.Now()
+			s.awaitLeaseholder(bob)
+			requireBelow(s, "transfer_duration", s.cluster.Now()-startedAt, 3*roundTrip)
+			s.runFor(time.Second)
+		}
+	}
+}
