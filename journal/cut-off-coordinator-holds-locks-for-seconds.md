@@ -14,5 +14,8 @@
 
 **Cost.** Recovery can abort such a commit although the links return within 1.5 s. The error is retryable.
 
-**Open.** A model that tested this fix showed that an open transaction whose read waits for such a group still keeps its locks for 1.5 to 1.8 s. No fix was tried.
-`TestOpenTransactionOfACutOffCoordinatorLosesItsLocksWithinASecond` is expected to fail.
+**Open transactions.** A model that tested this fix showed that an open transaction whose read waits for such a group still kept its locks for 1.5 to 1.8 s. Pushes of an old lock are a second apart,
+so the coordinator's own timer now aborts it once such a call has been cut off for 300 ms. It has no record yet, so that abort is certain.
+`TestOpenTransactionOfACutOffCoordinatorLosesItsLocksWithinASecond` failed before, with 1.8 s.
+
+The cost is that an open transaction with locks no longer outlasts such an interruption of 0.8 to 1.8 s, also if two of the group's nodes are paused. `TestOpenTransactionOutlastsAShortPartitionOfItsCoordinator` covers 600 ms.

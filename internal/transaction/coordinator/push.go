@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 // awaitingGroup is a leaseholder at which a read waits for the transaction's outcome.
@@ -50,15 +52,34 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 
 // isCommitCutOff reports whether the commit needs a group that this node cannot reach. A recovery may reach it, and is safe beside the coordinator.
 func (t *transaction) isCommitCutOff() bool {
-	if t.getState() == commitstate.Open {
-		return false
-	}
+	return t.getState() != commitstate.Open && (t.findCutOffCall() != nil || t.router.IsCutOff(t.recordGroup))
+}
+
+func (t *transaction) findCutOffCall() *router.Call {
 	for call := range t.calls.IterateOutstanding() {
 		if t.router.IsCutOff(call.Group) {
-			return true
+			return call
 		}
 	}
-	return t.router.IsCutOff(t.recordGroup)
+	return nil
+}
+
+// checkCutOffCalls aborts an open transaction that holds locks while it waits for a group that this node
+// cannot reach. Its call would otherwise fail only once the router takes that group for unavailable.
+func (t *transaction) checkCutOffCalls() {
+	// With the suspicion before it, and checks at maxCheckInterval, the locks are released within a second.
+	const maxCutOffWait = 300 * time.Millisecond
+	if t.getState() != commitstate.Open || len(t.lockedGroups) == 0 {
+		return
+	}
+	switch call := t.findCutOffCall(); {
+	case call == nil:
+		t.cutOffSince = 0
+	case t.cutOffSince == 0:
+		t.cutOffSince = t.context.Now
+	case t.context.Now-t.cutOffSince >= maxCutOffWait:
+		t.abort(newUnavailableError(t.router, call.Group))
+	}
 }
 
 // abortStalledCommit ends a staged transaction that has long waited for a lock. A read cannot pass

@@ -103,6 +103,8 @@ type transaction struct {
 	commitDeadline time.Duration
 	woundKey       []byte
 	woundedAt      time.Duration
+	// cutOffSince is zero, or when checkCutOffCalls first found such a call.
+	cutOffSince time.Duration
 
 	operations []*parakvv1.Operation
 	size       parakvv1.TransactionSize
@@ -330,5 +332,6 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was idle for longer than idle_timeout=%v", t.meta.ID, t.idleTimeout))
 	default:
 		t.checkWound()
+		t.checkCutOffCalls()
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -108,12 +108,22 @@ func TestOpenTransactionOfACutOffCoordinatorLosesItsLocksWithinASecond(t *testin
 	s.awaitLockCount(alice, 1)
 	first, second, third := s.getInitialMembers(bob)
 	s.partitionHost(s.coordinator, first, second, third)
-	open.submitGet(bob)
+	read := open.submitGet(bob)
 	put := s.submitBatch(s.rival, makePut(alice, "100"))
 	put.requireCommit()
-	var violation error
-	if latency := put.Completed - put.Submitted; latency > time.Second {
-		violation = fmt.Errorf("the put has latency=%v, expected at most 1s", latency)
-	}
-	testcheck.ExpectFailure(t, "An open transaction of a cut-off coordinator holds its locks for over a second", violation)
+	requireBelow(s, "put_latency", put.Completed-put.Submitted, time.Second)
+	read.requireError(reasonUnavailable)
+}
+
+func TestOpenTransactionOutlastsAShortPartitionOfItsCoordinator(t *testing.T) {
+	s := startScript(t)
+	open := s.beginTransaction(s.coordinator, alice).submitWrites(makePut(alice, "1"))
+	s.awaitLockCount(alice, 1)
+	first, second, third := s.getInitialMembers(bob)
+	unblockLinks := s.cluster.Network.Block([]*simulation.Host{s.coordinator}, []*simulation.Host{first, second, third})
+	read := open.submitGet(bob)
+	s.runFor(600 * time.Millisecond)
+	unblockLinks()
+	read.requireRows("bob=100")
+	open.submitCommit().requireCommit()
 }
