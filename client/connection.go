@@ -58,6 +58,8 @@ type connection struct {
 	isProbed atomic.Bool
 	// isBlockedByUpload is set while the node sends no response for SilenceTimeout or more, with a large request outstanding.
 	isBlockedByUpload atomic.Bool
+	// isBlockedByDownload is set while one frame has been arriving for SilenceTimeout or more.
+	isBlockedByDownload atomic.Bool
 	// hasOverlappingUpload is set once both this connection and node.uploadConnection have a large request, until this one has none.
 	hasOverlappingUpload atomic.Bool
 	// demotedTickCount is positive while the node gets requests only if no other

@@ -56,4 +56,12 @@ func (c *connection) releaseOverdueCommits(clusterTime uint64) {
 	}
 }
 
+// releaseCommitsBehindDownload uses the local bound of cluster time, because no frame completes. Without a
+// free connection for their outcome queries, the commits keep waiting: they could otherwise become ambiguous.
+func (c *connection) releaseCommitsBehindDownload(pool *pool) {
+	if other := pool.pickFast(pool.routes.Load(), c.node); other != nil && !other.isBlockedByDownload.Load() {
+		c.releaseOverdueCommits(c.clock.readMicroseconds() << parakvv1.TimestampNodeBits)
+	}
+}
+
 func (c *connection) releaseAllOverdueCommits() { c.releaseOverdueCommits(math.MaxUint64) }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"runtime"
 	"time"
-
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
 // Silence is counted in ticks that this process handled, not in elapsed time, so
@@ -141,9 +139,8 @@ func (c *connection) monitorSilence(pool *pool) error {
 		if wasLate && !detector.pingSent {
 			pool.recordLateResponse()
 		}
-		// A frame that is slow to arrive withholds the node's cluster time, so the local bound replaces it.
-		if detector.partialFrameTickCount >= silenceTickCount && c.hasOverdueCommits() && pool.pickFast(pool.routes.Load(), c.node) != nil {
-			c.releaseOverdueCommits(c.clock.readMicroseconds() << parakvv1.TimestampNodeBits)
+		if c.isBlockedByDownload.Store(detector.partialFrameTickCount >= silenceTickCount); c.isBlockedByDownload.Load() && c.hasOverdueCommits() {
+			c.releaseCommitsBehindDownload(pool)
 		}
 		blockedTickCount := upload.observeTick(sample)
 		c.hasUploadProgress.Store(blockedTickCount > 0)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,20 +12,24 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-// connectThroughSlowDownlink prefers the first node, from which the value of keyB takes about 20 s to arrive.
+// connectThroughSlowDownlink prefers zone a, from which the value of keyB takes about 20 s to arrive.
 func connectThroughSlowDownlink(t *testing.T, cluster *fakeCluster) *DB {
 	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
 		response := respondWithSuccess(node, request)
-		if rows := response.GetGet().GetRows(); len(rows) > 0 && bytes.Equal(rows[0].Key, keyB) {
-			rows[0].Value = make([]byte, 1<<20)
+		for _, row := range response.GetGet().GetRows() {
+			if bytes.Equal(row.Key, keyB) {
+				row.Value = make([]byte, 1<<20)
+			}
 		}
 		return response
 	})
-	balancer := startLoadBalancer(t, cluster)
-	balancer.downlinkBytesPerSecond.Store(50_000)
-	endpoints := []string{balancer.address}
-	for _, node := range cluster.nodes[1:] {
-		endpoints = append(endpoints, node.address.Address)
+	var endpoints []string
+	for _, node := range cluster.nodes {
+		balancer := startLoadBalancer(t, cluster)
+		if balancer.backend.Store(node); node.address.Zone == "a" {
+			balancer.downlinkBytesPerSecond.Store(50_000)
+		}
+		endpoints = append(endpoints, balancer.address)
 	}
 	return cluster.connect(t, Config{
 		Endpoints: endpoints, Zone: "a", DisableDiscovery: true, SilenceTimeout: defaultSilenceTimeout, IdleTimeout: parakvv1.DefaultIdleTimeout,
@@ -83,5 +88,20 @@ func TestOverdueCommitBehindADownloadAsksAnotherNode(t *testing.T) {
 func TestCommitOvertakesADownloadFromTheOnlyEndpoint(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		testcheck.ExpectFailure(t, "Go calls wait behind a slow download", checkCommitBehindDownload(t, "a"))
+	})
+}
+
+func TestOverdueCommitKeepsItsResponseWhileAllConnectionsDownload(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		db := connectThroughSlowDownlink(t, startFakeCluster(t, "a", "a"))
+		for _, address := range db.config.Endpoints {
+			// Four values outlast MaxCommitOverrun.
+			get := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: slices.Repeat([][]byte{keyB}, 4)}}}
+			testcheck.RequireNoError(t, dropValue(findConnection(db, address).startCall(get)))
+		}
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		testcheck.RequireNoError(t, dropValue(db.Put(ctx, keyA, someValue)))
 	})
 }

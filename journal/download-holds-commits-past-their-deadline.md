@@ -6,7 +6,10 @@
 
 **Cause.** The wait for an overdue commit ends by the cluster time of a complete frame, or on silence. A large frame in transit gives neither.
 
-**Fix.** After 16 ticks with progress on one frame, the client's own lower bound of cluster time ends the wait, if another node is usable. The commit then asks that node for its outcome.
+**Fix.** After 16 ticks with progress on one frame, the client's own lower bound of cluster time ends the wait, if another node is usable and has no such download. The commit then asks that node for its outcome.
+
+**Failed attempt.** The first version accepted any other node. With downloads of over a minute on all connections, a late commit became
+an ambiguous one. `TestOverdueCommitKeepsItsResponseWhileAllConnectionsDownload` fails with that version.
 
 **Test.** `TestOverdueCommitBehindADownloadAsksAnotherNode` fails without the fix. In the finder's script, the slowest commit takes 3.1 s.
 
