@@ -38,3 +38,11 @@ The two finders' scripts find no inversion in 449 and 1,191 pairs. A history che
 | 21 per second | 3.34 | 3.63 | 5.74 | 5.72 |
 
 A commit whose stamps lie far apart waits for about 1/15 of that distance, and from about 150 ms for a clock request. `GetOutcome` of a commit takes one or two more requests.
+
+Three alternating runs of `parakv bench --local --duration 12s --warmup 3s` on a shared 32-core AMD EPYC virtual machine show no cost beyond their noise. The gain at 60 nodes was not traced.
+
+| Run | Before | After |
+|---|---|---|
+| `--rate 1000`, transfer p50 in ms | 4.15, 3.81, 3.86 | 3.67, 4.04, 3.93 |
+| `--rate 0`, thousand transfers/s | 87, 117, 124 | 125, 95, 106 |
+| `--nodes 60 --rate 50000`, transfer p99 in ms | 49.8, 57.4, 41.9 | 25.3, 29.5, 26.0 |
