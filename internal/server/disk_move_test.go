@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -39,6 +40,36 @@ func hasEqualSizeAndSecond(source, target fs.FileInfo) bool {
 
 func skipNoFile(_, _ fs.FileInfo) bool { return false }
 
+// waitForSyncAfterCopy returns once the log in original is ahead of its copy. A commit waits for only two nodes.
+func waitForSyncAfterCopy(t *testing.T, original, copied string) {
+	t.Helper()
+	readMarkerBytes := func(directory string) int64 {
+		info, err := os.Stat(filepath.Join(directory, "log", "END"))
+		requireNoError(t, err)
+		return info.Size()
+	}
+	waitUntil(t, func() error {
+		if readMarkerBytes(original) == readMarkerBytes(copied) {
+			return fmt.Errorf("directory=%q has had no sync since its copy", original)
+		}
+		return nil
+	})
+}
+
+// waitForPrewrittenSegments returns once writes no longer change the size of any node's active segment.
+// A new log extends its first segment until the second is ready, and starts a third once it uses that.
+func waitForPrewrittenSegments(t *testing.T, cluster *servertest.Cluster) {
+	t.Helper()
+	node := connectNode(t, cluster.Endpoints[0])
+	for index := range cluster.Endpoints {
+		waitUntil(t, func() error {
+			node.commitPuts(makePut(durableKey, "v"))
+			_, err := os.Stat(filepath.Join(cluster.GetConfig(index).DataDirectory, "log", "000003.segment"))
+			return err
+		})
+	}
+}
+
 // moveDisksInTwoPasses copies the running nodes, commits durableKey=moved, stops them and copies
 // them again. It configures the nodes with the copies and returns the original directories.
 func moveDisksInTwoPasses(t *testing.T, cluster *servertest.Cluster, isSkipped func(source, target fs.FileInfo) bool) (originals []string) {
@@ -50,6 +81,9 @@ func moveDisksInTwoPasses(t *testing.T, cluster *servertest.Cluster, isSkipped f
 		synchronizeDirectory(t, originals[index], copies[index], isSkipped)
 	}
 	connectNode(t, cluster.Endpoints[0]).commitPuts(makePut(durableKey, "moved"))
+	for index := range cluster.Endpoints {
+		waitForSyncAfterCopy(t, originals[index], copies[index])
+	}
 	for index := range cluster.Endpoints {
 		requireNoError(t, cluster.StopNode(index))
 		synchronizeDirectory(t, originals[index], copies[index], isSkipped)
@@ -69,6 +103,7 @@ func TestDiskMoveInTwoPassesKeepsTheLastCommits(t *testing.T) {
 
 func TestCopyWithAnOutdatedSegmentIsRejectedUntilItIsRepeated(t *testing.T) {
 	cluster := startClusterWithData(t, servertest.Options{})
+	waitForPrewrittenSegments(t, cluster)
 	originals := moveDisksInTwoPasses(t, cluster, hasEqualSize)
 	for index := range cluster.Endpoints {
 		for range 2 {
