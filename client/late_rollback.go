@@ -9,11 +9,15 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
+// missedNodeBackoff follows each series of dials that a load balancer gave to other nodes.
+var missedNodeBackoff = backoff{initial: 400 * time.Millisecond, maximum: parakvv1.DefaultIdleTimeout}
+
 // monitorRollbacks returns when c has failed. A rollback that waits behind a slow transfer would keep its locks until the
-// transaction's deadline, because the node leaves IdleTimeout to the client. During a large download, the node stops reading.
+// transaction's deadline, where the node leaves IdleTimeout to the client. During a large download, the node stops reading.
 func (c *connection) monitorRollbacks(pool *pool) {
 	var dueAt map[*call]time.Time
 	var previousByteCount int64
+	var missedSeriesCount int
 	for waitForTick(c.ctx, pool.config.SilenceTimeout) == nil {
 		var due []*call
 		previous := dueAt
@@ -27,13 +31,21 @@ func (c *connection) monitorRollbacks(pool *pool) {
 				due = append(due, rollback)
 			}
 		}
-		for dialCount := 0; len(due) > 0 && dialCount < quickReplacementCount; dialCount++ {
+		if len(due) == 0 {
+			missedSeriesCount = 0
+		}
+		for dialCount := 1; len(due) > 0; dialCount++ {
 			answered, reachedAnotherNode := c.repeatRollbacks(pool, due)
 			for _, rollback := range answered {
 				// The repetition may have overtaken the first step of its transaction.
 				dueAt[rollback] = time.Now().Add(pool.config.IdleTimeout)
 			}
 			if !reachedAnotherNode {
+				break
+			}
+			if dialCount == quickReplacementCount {
+				_ = sleepFor(c.ctx, missedNodeBackoff.computeDelay(missedSeriesCount))
+				missedSeriesCount++
 				break
 			}
 		}

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,17 +12,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
+func respondWithLargeValues(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+	response := respondWithSuccess(node, request)
+	for _, row := range cmp.Or(response.GetGet(), response.GetStep().GetGet()).GetRows() {
+		row.Value = make([]byte, map[string]int{string(keyB): 1 << 20, string(keyC): 10_000}[string(row.Key)])
+	}
+	return response
+}
+
 // connectThroughSlowDownlink prefers zone a, from which the value of keyB takes about 20 s to arrive.
 func connectThroughSlowDownlink(t *testing.T, cluster *fakeCluster) *DB {
-	cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
-		response := respondWithSuccess(node, request)
-		for _, row := range response.GetGet().GetRows() {
-			if bytes.Equal(row.Key, keyB) {
-				row.Value = make([]byte, 1<<20)
-			}
-		}
-		return response
-	})
+	cluster.setHandler(respondWithLargeValues)
 	var endpoints []string
 	for _, node := range cluster.nodes {
 		balancer := startLoadBalancer(t, cluster)
@@ -64,11 +64,11 @@ func TestRollbackOvertakesADownload(t *testing.T) {
 }
 
 // checkCommitBehindDownload returns an error if a successful commit returns late.
-func checkCommitBehindDownload(t *testing.T, zones ...string) (violation error) {
+func checkCommitBehindDownload(t *testing.T, startDownload func(*testing.T, *DB) <-chan error, zones ...string) (violation error) {
 	const timeout = time.Second
 	cluster := startFakeCluster(t, zones...)
 	db := connectThroughSlowDownlink(t, cluster)
-	download, startedAt := startSlowDownload(t, db), time.Now()
+	download, startedAt := startDownload(t, db), time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	testcheck.RequireNoError(t, dropValue(db.Put(ctx, keyA, someValue)))
@@ -82,12 +82,14 @@ func checkCommitBehindDownload(t *testing.T, zones ...string) (violation error) 
 }
 
 func TestOverdueCommitBehindADownloadAsksAnotherNode(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) { testcheck.RequireNoError(t, checkCommitBehindDownload(t, "a", "b")) })
+	runInVirtualTime(t, func(t *testing.T) {
+		testcheck.RequireNoError(t, checkCommitBehindDownload(t, startSlowDownload, "a", "b"))
+	})
 }
 
 func TestCommitOvertakesADownloadFromTheOnlyEndpoint(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		testcheck.ExpectFailure(t, "Go calls wait behind a slow download", checkCommitBehindDownload(t, "a"))
+		testcheck.ExpectFailure(t, "Go calls wait behind a slow download", checkCommitBehindDownload(t, startSlowDownload, "a"))
 	})
 }
 
@@ -103,5 +105,46 @@ func TestOverdueCommitKeepsItsResponseWhileAllConnectionsDownload(t *testing.T) 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		testcheck.RequireNoError(t, dropValue(db.Put(ctx, keyA, someValue)))
+	})
+}
+
+func TestRollbackThatReachesOnlyOtherNodesBacksOff(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		cluster.setHandler(respondWithLargeValues)
+		balancer := startLoadBalancer(t, cluster)
+		balancer.downlinkBytesPerSecond.Store(50_000)
+		db := cluster.connect(t, Config{Endpoints: []string{balancer.address}, DisableDiscovery: true, SilenceTimeout: defaultSilenceTimeout})
+		txn := beginTransaction(t, db)
+		testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, make([]byte, largeRequestBytes)))
+		testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
+		balancer.backend.Store(cluster.nodes[1])
+		startSlowDownload(t, db)
+		txn.Rollback()
+		time.Sleep(15 * time.Second)
+		if dialCount, maxDialCount := balancer.connectionCount.Load()-1, int64(10*quickReplacementCount); dialCount > maxDialCount {
+			t.Errorf("dial_count=%d, expected at most %d", dialCount, maxDialCount)
+		}
+		var violation error
+		if timeout := getIdleTimeout(cluster.listRequests(isAnyRequest)[0].Request); timeout > db.config.IdleTimeout && len(cluster.listRequests(isRollback)) == 0 {
+			violation = fmt.Errorf("the node has no rollback, and idle_timeout=%v", timeout)
+		}
+		testcheck.ExpectFailure(t, "A load balancer can keep a large transaction's rollback from its node", violation)
+	})
+}
+
+func TestOverdueCommitBehindManySmallResponsesAsksAnotherNode(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		// The fake cluster time stands still, like that of frames in a socket buffer.
+		violation := checkCommitBehindDownload(t, func(t *testing.T, db *DB) <-chan error {
+			const getCount = 75
+			results := make(chan error, getCount)
+			for range getCount {
+				go func() { results <- dropValue(db.Get(t.Context(), keyC)) }()
+				time.Sleep(10 * time.Millisecond)
+			}
+			return results
+		}, "a", "b")
+		testcheck.ExpectFailure(t, "Go calls wait behind a slow download", violation)
 	})
 }

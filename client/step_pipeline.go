@@ -142,9 +142,12 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 	connection.openTransactionCount.Add(1)
 	p.markEnded = sync.OnceFunc(func() { connection.openTransactionCount.Add(-1) })
 	p.stopAutoRollback = context.AfterFunc(p.ctx, p.sendRollback)
+	if p.state.firstBeganAt.IsZero() {
+		p.state.firstBeganAt = time.Now()
+	}
 	step.Begin = &parakvv1.BeginTransaction{
 		Options:                 p.db.config.buildOptions(p.state.priority),
-		IdleTimeoutMicroseconds: uint64(parakvv1.MaxTimeout.Microseconds()), // idleState and the heartbeats replace it.
+		IdleTimeoutMicroseconds: uint64(p.chooseNodeIdleTimeout().Microseconds()),
 		SendsHeartbeats:         true,
 	}
 	connection.extendHeartbeats(p.deadline)

@@ -17,3 +17,6 @@ an ambiguous one. `TestOverdueCommitKeepsItsResponseWhileAllConnectionsDownload`
 
 **Still open.** Small reads on that connection time out. With one endpoint, the commit still waits, and a download of 90 s made one of eight ambiguous.
 `TestCommitOvertakesADownloadFromTheOnlyEndpoint` is expected to fail. It needs a second connection, which was not tried: the one for uploads caused [further bugs](large-transactions-spread-over-connections.md).
+
+A model that attacked this fix also delayed a commit for 9 to 12 s behind 75 responses of 40 kB, whose frames carry old cluster times.
+Counting such ticks would also match every busy connection, so that was rejected without a trial. `TestOverdueCommitBehindManySmallResponsesAsksAnotherNode` is expected to fail.

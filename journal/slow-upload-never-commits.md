@@ -21,4 +21,5 @@ The finder's script commits each in one attempt, in 12.1 and 6.6 s.
 **Cost.** A large batch that is cancelled without contact is ambiguous later, at its longer deadline. Each interactive transaction has a timer.
 A silent Go client's transaction without locks stays open until its deadline, 30 s by default instead of 5 s, and can delay a drain for that long.
 
-**Not covered.** A program on generated stubs has to allow for its transfers in `idle_timeout_microseconds`.
+**Not covered.** Behind a proxy, the node [keeps the timeout again](rollback-never-reaches-its-node-behind-a-balancer.md) for most first attempts.
+A program on generated stubs has to allow for its transfers in `idle_timeout_microseconds`.

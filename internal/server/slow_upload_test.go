@@ -97,7 +97,9 @@ func TestRollbackOvertakesAnUpload(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx := newTimeoutContext(t, conditionTimeout)
 			address, forwardedBytes := startSlowUplink(t)
-			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC, TransactionTimeout: parakvv1.MaxTimeout})
+			db, err := client.Connect(ctx, client.Config{
+				Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC, TransactionTimeout: parakvv1.MaxTimeout, IdleTimeout: parakvv1.MaxTimeout,
+			})
 			requireNoError(t, err)
 			var upload sync.WaitGroup
 			defer upload.Wait()
