@@ -18,6 +18,8 @@ type Readiness struct {
 	IsConnected bool
 	// IsDiskFull is set if the node does not count toward the majority for a put or an add.
 	IsDiskFull bool
+	// HasLostRows is set on a log-only node, which can take no lease.
+	HasLostRows bool
 	// MayReplaceSilentNode is set until the node's zoneCheck has ended.
 	MayReplaceSilentNode bool
 }
@@ -34,6 +36,7 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 		}
 		readiness.IsConnected = n.IsReady() && !n.IsIsolated()
 		readiness.IsDiskFull = n.liveness.GetStoragePressure(n.id).IsDiskFull()
+		readiness.HasLostRows = n.config.Store.HasLostRows()
 		readiness.MayReplaceSilentNode = n.control.zoneCheck.isPending.Load()
 		done(readiness)
 	})
@@ -108,6 +111,8 @@ func (r Readiness) DescribeObstacle() string {
 		return fmt.Sprintf("restarted replicas wait for the unreachable node_ids=%v; `parakv status` shows what to do", r.AwaitedNodes)
 	case r.UnconfirmedCount > 0:
 		return "restarted replicas are comparing their logs with those of other voters"
+	case r.HasLostRows:
+		return "the store has lost its rows, and the node waits for its replacement"
 	case r.IsDiskFull:
 		return "the disk is nearly full, so puts and adds need both other replicas"
 	case r.LaggingCount > 0:

@@ -18,7 +18,7 @@ const scrapeTimeout = 2 * time.Second
 
 var (
 	nodeInfoDescription = prometheus.NewDesc("parakv_node_info", "The identity of this node. node_id is 0 until it has joined a cluster.", []string{"node_id", "zone", "version"}, nil)
-	readyDescription    = prometheus.NewDesc("parakv_ready", "1 if this node accepts requests, has disk space, and its replicas are confirmed, caught up and have leaseholders, otherwise 0.", nil, nil)
+	readyDescription    = prometheus.NewDesc("parakv_ready", "1 if this node accepts requests, has its rows and disk space, and its replicas are confirmed, caught up and have leaseholders, otherwise 0.", nil, nil)
 )
 
 // gaugeSource is what the gauges of one scrape are read from.

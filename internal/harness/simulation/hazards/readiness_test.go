@@ -183,3 +183,16 @@ func TestFollowerThatIsSuspendedForABacklogIsNotReady(t *testing.T) {
 	entries.releaseMessages()
 	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(follower) == "" })
 }
+
+func TestLogOnlyNodeIsNotReadyUntilItIsRebuilt(t *testing.T) {
+	s := startScript(t)
+	_, logOnly, _ := s.getInitialMembers(bob)
+	approvals := s.holdMessages(messages{class: matchKinds(wire.KindReplacementApproval)})
+	countReplaced := s.loseRows(logOnly)
+	s.runFor(3 * time.Second)
+	requireEqual(s, "replaced_count", countReplaced(), 0)
+	s.requireObstacle(logOnly, "has lost its rows")
+	approvals.releaseMessages()
+	s.awaitReplacements(countReplaced, 1)
+	s.waitUntil("the node is ready", func() bool { return s.describeObstacle(logOnly) == "" })
+}
