@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -11,44 +12,66 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
 
-func TestOldInputBehindABlockedFlushIsNoLastingHeartbeat(t *testing.T) {
+// openDirectStream does not run the stream's poller.
+func openDirectStream(t *testing.T) (_ *directStream, client net.Conn) {
 	loop, err := poller.New(poller.Options{})
 	testcheck.RequireNoError(t, err)
-	defer loop.Close()
+	t.Cleanup(loop.Close)
 	listener := nettest.OpenListener(t, "127.0.0.1:0")
-	client, err := net.Dial("tcp", listener.Addr().String())
+	client, err = net.Dial("tcp", listener.Addr().String())
 	testcheck.RequireNoError(t, err)
-	defer client.Close()
+	t.Cleanup(func() { client.Close() })
 	connection, err := listener.Accept()
 	testcheck.RequireNoError(t, err)
-	stream := &directStream{requestStream: requestStream{backend: &Backend{}, account: new(bufferBudget).openAccount(nil), unsentBytes: pauseUnsentBytes + 1}}
+	stream := &directStream{requestStream: requestStream{backend: &Backend{}, account: new(bufferBudget).openAccount(nil)}, poller: loop}
 	stream.socket, err = loop.Adopt(connection)
 	testcheck.RequireNoError(t, err)
-	defer stream.socket.Close()
+	t.Cleanup(stream.socket.Close)
 	stream.socket.Start(stream)
-	stream.updateReading()
-	_, err = client.Write([]byte{0})
-	testcheck.RequireNoError(t, err)
-	waitForTraffic := func(description string, matches func(streamTraffic) bool) {
-		for deadline := time.Now().Add(time.Minute); !matches(stream.sampleTraffic()); time.Sleep(time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("traffic=%+v, expected %s", stream.sampleTraffic(), description)
-			}
+	return stream, client
+}
+
+func waitForTraffic(t *testing.T, stream *directStream, description string, matches func(streamTraffic) bool) {
+	for deadline := time.Now().Add(time.Minute); !matches(stream.sampleTraffic()); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("traffic=%+v, expected %s", stream.sampleTraffic(), description)
 		}
 	}
-	waitForTraffic("unread input", func(traffic streamTraffic) bool { return traffic.hasUnreadInput })
+}
+
+func TestOldInputBehindABlockedFlushIsNoLastingHeartbeat(t *testing.T) {
+	stream, client := openDirectStream(t)
+	stream.unsentBytes = pauseUnsentBytes + 1
+	stream.updateReading()
+	_, err := client.Write([]byte{0})
+	testcheck.RequireNoError(t, err)
+	waitForTraffic(t, stream, "unread input", func(traffic streamTraffic) bool { return traffic.hasUnreadInput })
 	if !stream.isPaused {
 		t.Fatalf("the stream is read at unsent_bytes=%d", stream.unsentBytes)
 	}
 
 	stream.unsentBytes-- // The flush has written some frames, and never finishes.
 	var running sync.WaitGroup
-	running.Go(func() { loop.Run(func() time.Duration { return time.Second }) })
+	running.Go(func() { stream.poller.Run(func() time.Duration { return time.Second }) })
 	defer running.Wait()
-	defer loop.Stop()
-	waitForTraffic("no sign of a live client", func(traffic streamTraffic) bool {
+	defer stream.poller.Stop()
+	waitForTraffic(t, stream, "no sign of a live client", func(traffic streamTraffic) bool {
 		stream.mutex.Lock()
 		defer stream.mutex.Unlock()
 		return !stream.showsLiveClient(traffic, traffic)
 	})
+}
+
+func TestAcknowledgedOutputIsProgressWithoutAnotherWrite(t *testing.T) {
+	stream, client := openDirectStream(t)
+	var whileFull streamTraffic
+	for chunk, isFull := make([]byte, 64<<10), false; !isFull; isFull = len(stream.writeOutput(chunk, 0)) == len(chunk) {
+		whileFull = stream.sampleTraffic()
+	}
+	if stream.socket.CountUnacknowledgedBytes() == 0 {
+		t.Skip("the system reports no send queue")
+	}
+	_, err := io.CopyN(io.Discard, client, stream.writtenBytes.Load())
+	testcheck.RequireNoError(t, err)
+	waitForTraffic(t, stream, "more output", func(traffic streamTraffic) bool { return traffic.outputBytes > whileFull.outputBytes })
 }
