@@ -114,6 +114,7 @@ type Router struct {
 	confirmedUntil []time.Duration
 	// confirmations has the calls that wait for each outstanding wire.Locate.
 	confirmations map[kv.GroupID][]wire.CallID
+	relayChecks   map[kv.GroupID]relayCheck
 	// outages has the groups that are being probed, and outageOrder the same in
 	// a deterministic order.
 	outages     map[kv.GroupID]*outage
@@ -135,7 +136,10 @@ type Router struct {
 
 // New returns a Router without calls.
 func New(context *eventloop.Context) *Router {
-	return &Router{context: context, serial: context.Random.Uint32(), outages: map[kv.GroupID]*outage{}, confirmations: map[kv.GroupID][]wire.CallID{}}
+	return &Router{
+		context: context, serial: context.Random.Uint32(), outages: map[kv.GroupID]*outage{}, confirmations: map[kv.GroupID][]wire.CallID{},
+		relayChecks: map[kv.GroupID]relayCheck{},
+	}
 }
 
 // IsIdle reports whether Tick has nothing to do.
@@ -441,7 +445,7 @@ func (r *Router) isResendDue(call *Call) bool {
 		// A relay that has become the leader may have passed the request to its predecessor.
 		return age >= ResendInterval<<call.backoffCount || call.isRelayed
 	case route.relay:
-		return age >= relayResendInterval
+		return age >= relayResendInterval && r.admitRelayedResend(call)
 	default:
 		return true
 	}
