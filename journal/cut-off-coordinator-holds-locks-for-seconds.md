@@ -15,7 +15,10 @@
 **Cost.** Recovery can abort such a commit although the links return within 1.5 s. The error is retryable.
 
 **Open transactions.** A model that tested this fix showed that an open transaction whose read waits for such a group still kept its locks for 1.5 to 1.8 s. Pushes of an old lock are a second apart,
-so the coordinator's own timer now aborts it once such a call has been cut off for 300 ms. It has no record yet, so that abort is certain.
+so the coordinator's own timer now aborts it once that group has been cut off for 400 ms. It has no record yet, so that abort is certain.
 `TestOpenTransactionOfACutOffCoordinatorLosesItsLocksWithinASecond` failed before, with 1.8 s.
+
+The first version measured that time per transaction. A further test showed that four retrying transactions then kept a key locked in turns, for 1.5 s. The router now measures it per group,
+so a retry aborts at the next tick. `TestRetryOnACutOffCoordinatorLosesItsLocksAtOnce` failed before, and the finder's put now ends 0.5 to 0.6 s into the partition.
 
 The cost is that an open transaction with locks no longer outlasts such an interruption of 0.8 to 1.8 s, also if two of the group's nodes are paused. `TestOpenTransactionOutlastsAShortPartitionOfItsCoordinator` covers 600 ms.

@@ -9,7 +9,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
-	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 // awaitingGroup is a leaseholder at which a read waits for the transaction's outcome.
@@ -52,33 +51,30 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 
 // isCommitCutOff reports whether the commit needs a group that this node cannot reach. A recovery may reach it, and is safe beside the coordinator.
 func (t *transaction) isCommitCutOff() bool {
-	return t.getState() != commitstate.Open && (t.findCutOffCall() != nil || t.router.IsCutOff(t.recordGroup))
-}
-
-func (t *transaction) findCutOffCall() *router.Call {
+	if t.getState() == commitstate.Open {
+		return false
+	}
 	for call := range t.calls.IterateOutstanding() {
 		if t.router.IsCutOff(call.Group) {
-			return call
+			return true
 		}
 	}
-	return nil
+	return t.router.IsCutOff(t.recordGroup)
 }
 
 // checkCutOffCalls aborts an open transaction that holds locks while it waits for a group that this node
 // cannot reach. Its call would otherwise fail only once the router takes that group for unavailable.
 func (t *transaction) checkCutOffCalls() {
-	// With the suspicion before it, and checks at maxCheckInterval, the locks are released within a second.
-	const maxCutOffWait = 300 * time.Millisecond
+	// With the suspicion before it, and a check within maxCheckInterval, the locks are released within a second.
+	const maxCutOffWait = 400 * time.Millisecond
 	if t.getState() != commitstate.Open || len(t.lockedGroups) == 0 {
 		return
 	}
-	switch call := t.findCutOffCall(); {
-	case call == nil:
-		t.cutOffSince = 0
-	case t.cutOffSince == 0:
-		t.cutOffSince = t.context.Now
-	case t.context.Now-t.cutOffSince >= maxCutOffWait:
-		t.abort(newUnavailableError(t.router, call.Group))
+	for call := range t.calls.IterateOutstanding() {
+		if t.router.HasBeenCutOff(call.Group, maxCutOffWait) {
+			t.abort(newUnavailableError(t.router, call.Group))
+			return
+		}
 	}
 }
 

@@ -103,8 +103,6 @@ type transaction struct {
 	commitDeadline time.Duration
 	woundKey       []byte
 	woundedAt      time.Duration
-	// cutOffSince is zero, or when checkCutOffCalls first found such a call.
-	cutOffSince time.Duration
 
 	operations []*parakvv1.Operation
 	size       parakvv1.TransactionSize

@@ -32,6 +32,8 @@ type outage struct {
 	isUnneeded bool
 	// refusesAt is the earliest time at which the group counts as unavailable.
 	refusesAt time.Duration
+	// cutOffSince is zero, or the first of the successive ticks at which IsCutOff has held.
+	cutOffSince time.Duration
 	// respondedAt has the time of each node's latest response to a probe.
 	respondedAt map[kv.NodeID]time.Duration
 	// followedLeaders has the suspected leader that each possible relay has named.
@@ -68,6 +70,12 @@ func (r *Router) IsUnavailable(group kv.GroupID) bool {
 // IsCutOff reports whether this node has no route to the group, and suspects a majority of it. No failover ends that.
 func (r *Router) IsCutOff(group kv.GroupID) bool {
 	return r.outages[group] != nil && r.isMajoritySuspected(group)
+}
+
+// HasBeenCutOff reports whether IsCutOff has held for at least duration.
+func (r *Router) HasBeenCutOff(group kv.GroupID, duration time.Duration) bool {
+	o := r.outages[group]
+	return o != nil && o.cutOffSince != 0 && r.context.Now-o.cutOffSince >= duration && r.isMajoritySuspected(group)
 }
 
 // GetAwaitedNode returns the node for which a restarted replica of an unavailable group waits, or zero.
@@ -142,6 +150,11 @@ func (r *Router) probeOutages() {
 		if len(o.parked) == 0 && now-o.neededAt > outageLinger {
 			delete(r.outages, o.group)
 			return true
+		}
+		if !r.isMajoritySuspected(o.group) {
+			o.cutOffSince = 0
+		} else if o.cutOffSince == 0 {
+			o.cutOffSince = now
 		}
 		if now >= o.nextProbeAt {
 			r.probe(o)

@@ -127,3 +127,16 @@ func TestOpenTransactionOutlastsAShortPartitionOfItsCoordinator(t *testing.T) {
 	read.requireRows("bob=100")
 	open.submitCommit().requireCommit()
 }
+
+// With a wait of its own, each retry would keep the key locked until the next one has locked it too.
+func TestRetryOnACutOffCoordinatorLosesItsLocksAtOnce(t *testing.T) {
+	s := startScript(t)
+	first, second, third := s.getInitialMembers(bob)
+	s.partitionHost(s.coordinator, first, second, third)
+	for _, maxLatency := range []time.Duration{time.Second, 50 * time.Millisecond} {
+		read := s.beginTransaction(s.coordinator, alice).submitWrites(makeAdd(alice, 1)).submitGet(bob)
+		read.requireError(reasonUnavailable)
+		s.awaitLockCount(alice, 0)
+		requireBelow(s, "lock_duration", s.cluster.Now()-read.Submitted, maxLatency)
+	}
+}
