@@ -37,9 +37,12 @@ The two finders' scripts find no inversion in 449 and 1,191 pairs. A history che
 | 1,000 per second | 3.45 | 3.49 | 3.88 | 4.13 |
 | 21 per second | 3.34 | 3.63 | 5.74 | 5.72 |
 
-A commit whose stamps lie far apart waits for about 1/15 of that distance, and from about 150 ms for a clock request. `GetOutcome` of a commit takes one or two more requests.
+`GetOutcome` of a commit takes one or two more requests.
 
-Three alternating runs of `parakv bench --local --duration 12s --warmup 3s` on a shared 32-core AMD EPYC virtual machine show no cost beyond their noise. The gain at 60 nodes was not traced.
+These figures are from a version that read the latest frame only when a stamp arrived. A model that tested it showed a regression: the allowance for drift grew with the add's age, so a commit 250 ms after its add
+took 19.6 instead of 5.1 ms. The bound is now computed at the commit. `TestOldAddDelaysItsCommitByAFewMilliseconds` failed before with 6.7 ms, and now measures about 0.3 ms.
+
+Three alternating runs of `parakv bench --local --duration 12s --warmup 3s` on a shared 32-core AMD EPYC virtual machine show no cost of that version beyond their noise. The gain at 60 nodes was not traced.
 
 | Run | Before | After |
 |---|---|---|

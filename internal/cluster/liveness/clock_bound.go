@@ -10,8 +10,8 @@ import (
 const (
 	// A peer's cluster time may lose 1/clockDriftDivisor of this node's monotonic time: 1% of slew, and the 5% that leases tolerate.
 	clockDriftDivisor = 16
-	// maxFrameCredit limits how far a frame raises a ClockBound above its stamp. The frame may show a
-	// step that followed the end of its sender's lease, and that the successor has not seen.
+	// maxFrameCredit limits how far a frame raises a ClockBound above its stamp and the time since. The frame may
+	// show a step that followed the end of its sender's lease, and that the successor has not seen.
 	maxFrameCredit = 10 * time.Millisecond
 )
 
@@ -32,13 +32,14 @@ func (b ClockBound) GetTimeAbove(timestamp hlc.Timestamp) time.Duration {
 	return distance + distance/(clockDriftDivisor-1)
 }
 
-// GetClockBound bounds the clock that has issued stamp, by stamp and by the latest frame of its node. Any goroutine may call it.
-func (t *Tracker) GetClockBound(stamp hlc.Timestamp) ClockBound {
+// GetClockBound bounds the clock that has issued stamp before receivedAt, by stamp and by the latest frame of its node.
+// Any goroutine may call it.
+func (t *Tracker) GetClockBound(stamp hlc.Timestamp, receivedAt time.Duration) ClockBound {
 	node := kv.NodeID(stamp.NodeID())
 	latest := ClockBound(t.getOrCreatePeer(node).clockBound.Load())
 	if node == t.config.NodeID {
 		latest = makeClockBound(t.config.Clock.Peek(), t.config.ReadMonotonic())
 	}
-	stamped := makeClockBound(stamp, t.config.ReadMonotonic())
-	return min(max(latest, stamped), stamped+ClockBound(maxFrameCredit))
+	now := t.config.ReadMonotonic()
+	return min(max(latest, makeClockBound(stamp, receivedAt)), makeClockBound(stamp.Add(now-receivedAt+maxFrameCredit), now))
 }

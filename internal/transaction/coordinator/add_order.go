@@ -9,7 +9,6 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -25,34 +24,21 @@ const (
 	clockRaiseTimeout = time.Second
 )
 
-// addClocks bounds the clocks that have stamped a transaction's adds. A zero bound stands for no clock.
-type addClocks struct {
-	highestStamp hlc.Timestamp
-	// highestBound is for the clock of highestStamp, and otherBound is the lowest for all other stamps.
-	highestBound, otherBound liveness.ClockBound
+// addStamp is the lock timestamp of a Prepare with an add.
+type addStamp struct {
+	timestamp  hlc.Timestamp
+	receivedAt time.Duration
 }
 
-func selectLowerBound(left, right liveness.ClockBound) liveness.ClockBound {
-	return min(cmp.Or(left, right), cmp.Or(right, left))
-}
-
-func (a *addClocks) recordStamp(stamp hlc.Timestamp, bound liveness.ClockBound) {
-	if stamp > a.highestStamp {
-		a.highestStamp, a.highestBound, bound = stamp, bound, a.highestBound
+// getResponseTime returns the monotonic time from which the clocks of all addStamps issue stamps above the commit timestamp.
+func (t *transaction) getResponseTime() (dueAt time.Duration) {
+	commitTimestamp := t.machine.GetTimestamp()
+	for _, stamp := range t.addStamps {
+		if stamp.timestamp < commitTimestamp {
+			dueAt = max(dueAt, t.context.Liveness.GetClockBound(stamp.timestamp, stamp.receivedAt).GetTimeAbove(commitTimestamp))
+		}
 	}
-	a.otherBound = selectLowerBound(a.otherBound, bound)
-}
-
-// getTimeAbove returns the monotonic time from which all the clocks issue stamps above commitTimestamp.
-func (a *addClocks) getTimeAbove(commitTimestamp hlc.Timestamp) time.Duration {
-	bound := a.otherBound
-	if a.highestStamp < commitTimestamp {
-		bound = selectLowerBound(bound, a.highestBound)
-	}
-	if bound == 0 {
-		return 0
-	}
-	return bound.GetTimeAbove(commitTimestamp)
+	return dueAt
 }
 
 // commitWait is a committed transaction that responds at dueAt.
@@ -73,7 +59,7 @@ func (t *transaction) selectPrepareHandler(prepare *wire.Prepare) router.Handler
 // handleAddResult is handlePrepareResult for a Prepare with an add.
 func (t *transaction) handleAddResult(response wire.Message) {
 	if result, hasResponse := response.(*wire.PrepareResult); hasResponse && result.Status == wire.PrepareReplicated {
-		t.addClocks.recordStamp(result.LockTimestamp, t.context.Liveness.GetClockBound(result.LockTimestamp))
+		t.addStamps = append(t.addStamps, addStamp{result.LockTimestamp, t.context.ReadMonotonic()})
 	}
 	t.handlePrepareResult(response)
 }
@@ -81,7 +67,7 @@ func (t *transaction) handleAddResult(response wire.Message) {
 // respondAfterAddClocks responds to the commit once no later add on its keys can be stamped below it.
 func (t *transaction) respondAfterAddClocks() {
 	t.isResponseHeld = true
-	dueAt := t.addClocks.getTimeAbove(t.machine.GetTimestamp())
+	dueAt := t.getResponseTime()
 	switch wait := dueAt - t.context.ReadMonotonic(); {
 	// A stamp is unknown if a recovery has committed the transaction.
 	case t.machine.CountUnreplicated() > 0 || wait > max(maxCommitWait, t.context.Liveness.GetRoundTime()):

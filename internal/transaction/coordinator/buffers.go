@@ -31,6 +31,7 @@ type transactionBuffers struct {
 	batchStep    step
 	steps        [1]*step
 	lockedGroups [bufferedKeyCount]kv.GroupID
+	addStamps    [bufferedKeyCount]addStamp
 	written      [bufferedKeyCount]int
 	operations   [bufferedKeyCount]*parakvv1.Operation
 	calls        [bufferedKeyCount]*router.Call
@@ -57,7 +58,7 @@ func (c *Coordinator) allocateTransaction() *transaction {
 		Coordinator: c, buffers: b, steps: b.steps[:0], calls: router.MakeCallSet(b.calls[:0]),
 		written: b.written[:0], operations: b.operations[:0], keys: b.keys[:0],
 	}
-	t.lockedGroups = b.lockedGroups[:0]
+	t.lockedGroups, t.addStamps = b.lockedGroups[:0], b.addStamps[:0]
 	return t
 }
 

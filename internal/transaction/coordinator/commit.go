@@ -21,7 +21,7 @@ const (
 type commitState struct {
 	machine      commitstate.Machine
 	lastSequence command.Sequence
-	addClocks    addClocks
+	addStamps    []addStamp
 	// isResponseHeld is set from the commit until its response, during which the transaction keeps its steps and keys.
 	isResponseHeld bool
 	// lockedGroups has every group that may hold a lock, with duplicates.

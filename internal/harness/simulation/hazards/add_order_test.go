@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -127,7 +128,8 @@ func TestHeldResponseDelaysNoResolutionAndPrecedesLaterSteps(t *testing.T) {
 	s := startScript(t)
 	clockRaise, deadline := s.holdMessages(messages{class: clockReads, key: bob}), s.cluster.Now()+timeout
 	transfer := s.createTransaction(s.coordinator, alice, timeout).submitWrites(makeAdd(bob, 10))
-	s.runFor(timeout / 2) // The possible drift of bob's clock then exceeds a commit wait.
+	s.runFor(timeout / 2)
+	s.injectFrame(s.rival, s.coordinator, s.coordinator.GetNode().ReadClusterTime().Add(failoverClockStep))
 	commit := transfer.submitCommit(makeAdd(alice, -10)).call
 	clockRaise.awaitMessage()
 	rollback := transfer.submitRollback()
@@ -151,4 +153,23 @@ func TestAddsOnOneKeyKeepTheirOrderIfTheirLeaseholdersClockIsFrozen(t *testing.T
 		s.blockLinks([]*simulation.Host{s.coordinator}, frozenHosts)
 		return transfer.call
 	}, nil))
+}
+
+func TestOldAddDelaysItsCommitByAFewMilliseconds(t *testing.T) {
+	s := startScript(t)
+	measureCommit := func(write *parakvv1.Operation, age time.Duration) time.Duration {
+		open := s.beginTransaction(s.coordinator, alice).submitWrites(write, makePut(alice, "1"))
+		s.runFor(age)
+		commit := open.submitCommit(makePut(alice, "2"))
+		commit.requireCommit()
+		return commit.Completed - commit.Submitted
+	}
+	for _, age := range []time.Duration{140 * time.Millisecond, 250 * time.Millisecond, time.Second} {
+		var delays []time.Duration
+		for range 5 {
+			delays = append(delays, measureCommit(makeAdd(bob, 1), age)-measureCommit(makePut(bob, "1"), age))
+		}
+		slices.Sort(delays)
+		requireBelow(s, "median_delay", delays[len(delays)/2], 4*time.Millisecond)
+	}
 }
