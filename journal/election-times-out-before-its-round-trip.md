@@ -13,3 +13,6 @@ campaigned within one delay of each other, and split the vote three times.
 [another cause](retries-arrive-while-the-lease-has-lapsed.md).
 
 **Cost.** On such links, a failed election is repeated up to 375 ms later.
+
+**Failovers.** A model that tested this fix showed that a failover at a round trip of 200 to 300 ms still took up to 13 s. The survivors campaigned 60 ms apart, so each voted for itself.
+That delay now grows in the same way, from a round trip of 100 ms. `TestFailoverOnSlowLinksTakesOneElection` failed before at 200 and 300 ms.

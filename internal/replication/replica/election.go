@@ -28,6 +28,8 @@ const (
 	voteSyncCount = 2
 	// maxVoteExtension covers the syncs of a vote on a disk whose slowness is not measured yet.
 	maxVoteExtension = 2 * time.Second
+	// minSlowRoundTrip keeps the queueing of a loaded cluster from delaying its failovers.
+	minSlowRoundTrip = 100 * time.Millisecond
 	// maxRoundTripTimeout exceeds every round trip with which a leader can get a lease.
 	maxRoundTripTimeout = 500 * time.Millisecond
 	// transferContext marks the votes of a lease transfer in etcd raft.
@@ -131,6 +133,9 @@ func (r *Replica) extendToRoundTrip(timeout time.Duration) time.Duration {
 			least = min(cmp.Or(least, roundTrip), roundTrip)
 		}
 	}
+	if least < minSlowRoundTrip {
+		return timeout
+	}
 	return max(timeout, min(least*3/2, maxRoundTripTimeout))
 }
 
@@ -193,7 +198,7 @@ func (r *Replica) isReachablePeer(id kv.ReplicaID) bool {
 }
 
 func (r *Replica) getRankDelay() time.Duration {
-	delayPerRank, delay := rankDelay, time.Duration(0)
+	delayPerRank, delay := r.extendToRoundTrip(rankDelay), time.Duration(0)
 	if r.support.leader == 0 {
 		delayPerRank = startupRankDelay
 	}

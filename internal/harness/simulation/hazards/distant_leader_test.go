@@ -152,3 +152,17 @@ func TestLastTwoVotersCompleteALeaseTransferOnASlowLink(t *testing.T) {
 		}
 	}
 }
+
+// With a shorter delay between their campaigns than between their zones, both survivors would vote for themselves.
+func TestFailoverOnSlowLinksTakesOneElection(t *testing.T) {
+	for _, roundTrip := range []time.Duration{140 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			s := startScript(t)
+			leader, first, second := s.getInitialMembers(bob)
+			s.congestZones(roundTrip/2, leader.Zone, first.Zone, second.Zone)
+			leaseholder := s.awaitLeaseholder(bob)
+			killHosts(leaseholder.Host)
+			requireEqual(s, "term", s.awaitLeaseholder(bob).Term, leaseholder.Term+1)
+		})
+	}
+}
