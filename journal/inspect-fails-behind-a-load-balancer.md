@@ -10,6 +10,9 @@
 
 **Test.** `TestInspectionThroughAnEndpointThatIsTheOnlyRoute` fails without the fix.
 
-**Cost.** If the endpoints fall silent too, the command fails up to 3 s per endpoint later.
+**Gap.** A model that attacked this fix failed 3 of 9 commands just after a partition of their backend. The command now asks one more backend.
+`TestInspectionLeavesAnIsolatedBackend` fails without that.
+
+**Cost.** If no node can read the record, the command fails later: by up to 3 s per endpoint, and 5 s more.
 
 **Still open.** Only their node knows locks and waits, and a load balancer reaches no chosen node. The output names all nodes as unreachable. The same test expects that failure.

@@ -6,12 +6,16 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/nettest"
 )
+
+var inspectedID = parakvv1.TransactionID{NodeID: 1, Incarnation: 1, DeadlineMicroseconds: 1, RecordKey: []byte("a")}.Encode()
 
 func (fakeMonitoring) InspectTransaction(context.Context, *parakvv1.InspectTransactionRequest) (*parakvv1.InspectTransactionResponse, error) {
 	return &parakvv1.InspectTransactionResponse{State: parakvv1.TransactionState_TRANSACTION_STATE_PENDING}, nil
@@ -33,8 +37,7 @@ func TestInspectionThroughAnEndpointThatIsTheOnlyRoute(t *testing.T) {
 
 	var pool adminclient.Pool
 	defer pool.Close()
-	id := parakvv1.TransactionID{NodeID: 1, Incarnation: 1, DeadlineMicroseconds: 1, RecordKey: []byte("a")}.Encode()
-	transaction, err := InspectTransaction(t.Context(), &pool, []string{endpoint.Addr().String()}, id)
+	transaction, err := InspectTransaction(t.Context(), &pool, []string{endpoint.Addr().String()}, inspectedID)
 	testcheck.RequireNoError(t, err)
 	if transaction.State != "pending" {
 		t.Errorf("state=%s error=%q, expected pending", transaction.State, transaction.Error)
@@ -44,4 +47,28 @@ func TestInspectionThroughAnEndpointThatIsTheOnlyRoute(t *testing.T) {
 		violation = fmt.Errorf("no lock is listed, with unreachable_node_ids=%v", transaction.UnreachableNodeIDs)
 	}
 	testcheck.ExpectFailure(t, "A load balancer alone hides the nodes' locks and ranges", violation)
+}
+
+func TestInspectionLeavesAnIsolatedBackend(t *testing.T) {
+	var addresses []string
+	for _, isServing := range []bool{false, true} {
+		listener, server := nettest.OpenListener(t, "127.0.0.1:0"), grpc.NewServer()
+		addresses = append(addresses, listener.Addr().String())
+		parakvv1.RegisterKeyValueServer(server, fakeNode{nodeID: 1}) // It names no registered address.
+		if isServing {
+			parakvv1.RegisterMonitoringServer(server, fakeMonitoring{})
+			healthServer := health.NewServer()
+			healthServer.SetServingStatus(parakvv1.KeyValue_ServiceDesc.ServiceName, healthv1.HealthCheckResponse_SERVING)
+			healthv1.RegisterHealthServer(server, healthServer)
+		}
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+	}
+	var pool adminclient.Pool
+	defer pool.Close()
+	transaction, err := InspectTransaction(t.Context(), &pool, []string{nettest.StartBalancer(t, addresses...)}, inspectedID)
+	testcheck.RequireNoError(t, err)
+	if transaction.State != "pending" {
+		t.Errorf("state=%s error=%q, expected pending", transaction.State, transaction.Error)
+	}
 }

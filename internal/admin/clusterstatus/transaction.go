@@ -66,14 +66,7 @@ func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints [
 		InFlightKeys: []Key{}, Holders: []LockHolder{}, Waits: []LockWait{}, UnreachableNodeIDs: []uint32{},
 	}
 	addresses := t.addLocks(ctx, pool, cluster.Nodes, transactionID)
-	// A second node covers one that is cut off from the record's group.
-	if addresses = addresses[:min(len(addresses), 2)]; len(addresses) == 0 {
-		addresses = endpoints // A load balancer may be the only route, and any node can read the record.
-	}
-	record, err := callFirst(ctx, pool, addresses, recordTimeout,
-		func(ctx context.Context, node parakvv1.MonitoringClient) (*parakvv1.InspectTransactionResponse, error) {
-			return node.InspectTransaction(ctx, &parakvv1.InspectTransactionRequest{TransactionId: transactionID}, allowLargeResponse)
-		})
+	record, err := readRecord(ctx, pool, addresses, endpoints, transactionID)
 	if err != nil {
 		t.State, t.Error = StateUnavailable, status.Convert(err).Message()
 		return t, nil
@@ -83,6 +76,22 @@ func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints [
 		t.InFlightKeys = append(t.InFlightKeys, key)
 	}
 	return t, nil
+}
+
+// readRecord asks a second node too, which covers one that is cut off from the record's group.
+// Without addresses of members it uses endpoints, because a load balancer may be the only route.
+func readRecord(ctx context.Context, pool *adminclient.Pool, addresses, endpoints []string, transactionID []byte) (*parakvv1.InspectTransactionResponse, error) {
+	inspect := func(ctx context.Context, node parakvv1.MonitoringClient) (*parakvv1.InspectTransactionResponse, error) {
+		return node.InspectTransaction(ctx, &parakvv1.InspectTransactionRequest{TransactionId: transactionID}, allowLargeResponse)
+	}
+	if len(addresses) > 0 {
+		return callFirst(ctx, pool, addresses[:min(len(addresses), 2)], recordTimeout, inspect)
+	}
+	record, err := callFirst(ctx, pool, endpoints, recordTimeout, inspect)
+	if err != nil && pool.ReplaceFailedBackend(ctx, endpoints[0], endpoints[:1]) {
+		return callFirst(ctx, pool, endpoints[:1], recordTimeout, inspect)
+	}
+	return record, err
 }
 
 // addLocks returns the addresses of the members that responded.
