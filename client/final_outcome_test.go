@@ -35,6 +35,15 @@ func TestCancelledCommitReturnsItsOutcome(t *testing.T) {
 }
 
 func TestCommitIsAmbiguousOnlyPastTheDeadlineOfItsID(t *testing.T) {
+	checkAmbiguityFollowsDeadline(t, func(_ *DB, cancel context.CancelFunc) { cancel() })
+}
+
+func TestCloseMakesACommitAmbiguousOnlyPastTheDeadlineOfItsID(t *testing.T) {
+	checkAmbiguityFollowsDeadline(t, func(db *DB, _ context.CancelFunc) { go db.Close() })
+}
+
+// checkAmbiguityFollowsDeadline calls interrupt once the only node has received a commit and stopped.
+func checkAmbiguityFollowsDeadline(t *testing.T, interrupt func(*DB, context.CancelFunc)) {
 	for name, commit := range commitAPIs {
 		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			startedAt := time.Now()
@@ -42,7 +51,7 @@ func TestCommitIsAmbiguousOnlyPastTheDeadlineOfItsID(t *testing.T) {
 			db := cluster.connect(t, Config{RequestTimeout: unresolvedCommitTimeout, TransactionTimeout: unresolvedCommitTimeout})
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			cluster.scriptCommit(runAndIgnore(func() { cluster.nodes[0].stop(); cancel() }))
+			cluster.scriptCommit(runAndIgnore(func() { cluster.nodes[0].stop(); interrupt(db, cancel) }))
 			id := decodeID(t, requireErrorAs[*AmbiguousCommitError](t, dropValue(commit(ctx, db))).ID)
 			timeout := time.Duration(id.DeadlineMicroseconds-fakeClusterMicroseconds) * time.Microsecond
 			if elapsed := time.Since(startedAt); elapsed < timeout {
