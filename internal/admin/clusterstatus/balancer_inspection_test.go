@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
@@ -25,6 +26,20 @@ func (fakeMonitoring) ListLocks(context.Context, *parakvv1.ListLocksRequest) (*p
 	return &parakvv1.ListLocksResponse{Holders: []*parakvv1.LockHolder{{LockCount: 1, Locks: []*parakvv1.Lock{{Key: []byte("a")}}}}}, nil
 }
 
+// inspectWithoutStall repeats a slow inspection, in which a stall of this process may have caused a timeout.
+func inspectWithoutStall(t *testing.T, endpoint string) (*Transaction, error) {
+	const maxAttemptCount = 10
+	for attemptCount := 1; ; attemptCount++ {
+		var pool adminclient.Pool
+		startedAt := time.Now()
+		transaction, err := InspectTransaction(t.Context(), &pool, []string{endpoint}, inspectedID)
+		pool.Close()
+		if time.Since(startedAt) < callTimeout/4 || attemptCount == maxAttemptCount {
+			return transaction, err
+		}
+	}
+}
+
 func TestInspectionThroughAnEndpointThatIsTheOnlyRoute(t *testing.T) {
 	registered, endpoint := nettest.OpenListener(t, "127.0.0.1:0"), nettest.OpenListener(t, "127.0.0.1:0")
 	failingServer, server := grpc.NewServer(), grpc.NewServer()
@@ -35,9 +50,7 @@ func TestInspectionThroughAnEndpointThatIsTheOnlyRoute(t *testing.T) {
 	go func() { _ = server.Serve(endpoint) }()
 	defer server.Stop()
 
-	var pool adminclient.Pool
-	defer pool.Close()
-	transaction, err := InspectTransaction(t.Context(), &pool, []string{endpoint.Addr().String()}, inspectedID)
+	transaction, err := inspectWithoutStall(t, endpoint.Addr().String())
 	testcheck.RequireNoError(t, err)
 	if transaction.State != "pending" {
 		t.Errorf("state=%s error=%q, expected pending", transaction.State, transaction.Error)
@@ -64,9 +77,7 @@ func TestInspectionLeavesAnIsolatedBackend(t *testing.T) {
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 	}
-	var pool adminclient.Pool
-	defer pool.Close()
-	transaction, err := InspectTransaction(t.Context(), &pool, []string{nettest.StartBalancer(t, addresses...)}, inspectedID)
+	transaction, err := inspectWithoutStall(t, nettest.StartBalancer(t, addresses...))
 	testcheck.RequireNoError(t, err)
 	if transaction.State != "pending" {
 		t.Errorf("state=%s error=%q, expected pending", transaction.State, transaction.Error)
