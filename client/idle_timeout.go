@@ -9,7 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// idleState enforces Config.IdleTimeout. A node would count the transfer of a large step or response as a pause.
+// idleState enforces Config.IdleTimeout. A node would count the transfer of a large response as a pause.
 type idleState struct {
 	mutex sync.Mutex
 	timer *time.Timer

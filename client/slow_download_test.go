@@ -129,7 +129,7 @@ func TestRollbackThatReachesOnlyOtherNodesBacksOff(t *testing.T) {
 		if timeout := getIdleTimeout(cluster.listRequests(isAnyRequest)[0].Request); timeout > db.config.IdleTimeout && len(cluster.listRequests(isRollback)) == 0 {
 			violation = fmt.Errorf("the node has no rollback, and idle_timeout=%v", timeout)
 		}
-		testcheck.ExpectFailure(t, "A load balancer can keep a large transaction's rollback from its node", violation)
+		testcheck.ExpectFailure(t, "A load balancer can keep a rollback from its node", violation)
 	})
 }
 

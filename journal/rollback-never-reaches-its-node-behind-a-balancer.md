@@ -13,6 +13,7 @@ transactions still commit. Each series of dials that misses the node is followed
 
 **Tests.** `TestNodeBehindALoadBalancerKeepsTheIdleTimeout` and `TestRollbackThatReachesOnlyOtherNodesBacksOff` fail without the fix. In the finder's script, the lock lasts 3.0 s, with 25 to 50 connections.
 
-**Cost.** Through a proxy or another name of a node, a slow step after a small first one aborts the first attempt, as it aborted every attempt on 98315f1. `TestRetryBehindALoadBalancerOutlastsASlowStep` expects that.
+**Cost.** Through a proxy or another name of a node, a slow step after a small first one aborts the first attempt, as it aborted every attempt on 98315f1. `TestRetryBehindALoadBalancerOutlastsASlowStep` expects that for a response.
+For uploads, the cost was [too high](slow-upload-behind-a-proxy-never-commits.md).
 
 **Still open.** The rollback of an exempt attempt can still miss its node. `TestRollbackThatReachesOnlyOtherNodesBacksOff` expects that.

@@ -13,3 +13,11 @@ func (n *Node) AbortSilentTransaction(transactionID []byte, failure *parakvv1.Er
 		s.post(func() { s.coordinator.AbortSilentTransaction(transactionID, failure) })
 	}
 }
+
+// RestartIdleTimeout is coordinator.Coordinator.RestartIdleTimeout for any goroutine.
+func (n *Node) RestartIdleTimeout(transactionID []byte) {
+	if nonce, found := parakvv1.ReadNonce(transactionID); found {
+		s := n.getCoordinatorShard(nonce)
+		s.post(func() { s.coordinator.RestartIdleTimeout(transactionID) })
+	}
+}

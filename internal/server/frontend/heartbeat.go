@@ -50,21 +50,38 @@ func (r *requestStream) watchHeartbeats() {
 			silentCheckCount = 0
 			r.handleSilence(false)
 		}
+		if r.partialFrameReportCount.Load() >= slowFrameReportCount {
+			r.restartIdleTimeouts()
+		}
 	}
 }
 
-// handleSilence leaves out the transactions without sendsHeartbeats, unless isConnectionSilent is set.
-func (r *requestStream) handleSilence(isConnectionSilent bool) {
-	var ids []string
+// slowFrameReportCount progress frames take at least 500 ms.
+const slowFrameReportCount = 10
+
+// restartIdleTimeouts covers each transaction with sendsHeartbeats, because an incomplete frame may have a step of any.
+func (r *requestStream) restartIdleTimeouts() {
+	r.partialFrameReportCount.Store(0)
+	for _, id := range r.listTransactions(false) {
+		r.backend.node.RestartIdleTimeout([]byte(id))
+	}
+}
+
+// listTransactions leaves out those without sendsHeartbeats, unless includesAll is set.
+func (r *requestStream) listTransactions(includesAll bool) (ids []string) {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.transactions.removeExpired(r.backend.node.ReadClusterTime())
 	for id, open := range r.transactions {
-		if open.sendsHeartbeats || isConnectionSilent {
+		if open.sendsHeartbeats || includesAll {
 			ids = append(ids, id)
 		}
 	}
-	r.mutex.Unlock()
-	for _, id := range ids {
+	return ids
+}
+
+func (r *requestStream) handleSilence(isConnectionSilent bool) {
+	for _, id := range r.listTransactions(isConnectionSilent) {
 		r.silence.recordSilence()
 		r.backend.abortSilentTransaction([]byte(id))
 	}

@@ -64,6 +64,8 @@ type requestStream struct {
 	// acceptsProgressFrames stays set after a frame with that field. progressSentAt belongs to the reader of the socket.
 	acceptsProgressFrames atomic.Bool
 	progressSentAt        time.Time
+	// partialFrameReportCount counts the progress frames since the latest complete frame or restartIdleTimeouts.
+	partialFrameReportCount atomic.Int32
 	// connection is nil for a direct stream.
 	connection *grpcConnection
 	silence    silenceRecord
@@ -184,6 +186,9 @@ func (r *requestStream) submitFrame(frame *decodedFrame, mayWait bool) {
 	}
 	if frame.acceptsProgressFrames {
 		r.acceptsProgressFrames.Store(true)
+	}
+	if r.partialFrameReportCount.Load() > 0 {
+		r.partialFrameReportCount.Store(0)
 	}
 	if len(frame.requests) == 0 {
 		r.mutex.Lock()

@@ -140,6 +140,7 @@ func (r *requestStream) reportProgress(undecodedBytes int) {
 		return
 	}
 	r.progressSentAt = time.Now()
+	r.partialFrameReportCount.Add(1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queuePing()

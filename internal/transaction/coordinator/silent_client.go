@@ -53,6 +53,14 @@ func (c *Coordinator) AbortSilentTransaction(transactionID []byte, failure *para
 	}
 }
 
+// RestartIdleTimeout is for an open transaction whose next step may be arriving.
+func (c *Coordinator) RestartIdleTimeout(transactionID []byte) {
+	meta, parseFailure := c.parseTransactionID(transactionID)
+	if t := c.findOpenTransaction(meta.ID); parseFailure == nil && t != nil {
+		t.idleSince = c.context.Now
+	}
+}
+
 func (t *transaction) mayTakeLocks(s *step) bool {
 	return (s.hasOperations() && !t.defersLocks(s)) || s.get.GetForUpdate() || s.scan.GetForUpdate()
 }
