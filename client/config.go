@@ -53,7 +53,8 @@ type Config struct {
 	// as a whole if its context has no deadline. The default is 30 seconds.
 	TransactionTimeout time.Duration
 	// IdleTimeout is the longest pause between the calls of an interactive
-	// transaction. The default is 5 seconds.
+	// transaction. The default is 5 seconds. Behind a proxy, the transfer of a
+	// step or a response can count as a pause.
 	IdleTimeout time.Duration
 	// SilenceTimeout is how long a node may send nothing, despite a ping, before
 	// its requests fail over. It must be well above the network round trip time.
