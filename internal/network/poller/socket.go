@@ -209,15 +209,10 @@ func (s *Socket) waitUntilWritable(timeout time.Duration) {
 func (s *Socket) DelayAcknowledgements() { disableQuickAcknowledgement(s.descriptor) }
 
 // CountUnreadBytes returns the bytes that the Poller has not read yet, or zero for a closed Socket.
-func (s *Socket) CountUnreadBytes() int { return s.countQueuedBytes(unreadBytesRequest) }
-
-// CountUnacknowledgedBytes returns the size of the kernel's send queue, or 0 if the system does not report it.
-func (s *Socket) CountUnacknowledgedBytes() int { return s.countQueuedBytes(unix.TIOCOUTQ) }
-
-func (s *Socket) countQueuedBytes(request uint) int {
+func (s *Socket) CountUnreadBytes() int {
 	s.writeMutex.RLock()
 	defer s.writeMutex.RUnlock()
-	byteCount, _ := unix.IoctlGetInt(s.descriptor, request)
+	byteCount, _ := unix.IoctlGetInt(s.descriptor, unreadBytesRequest)
 	return byteCount
 }
 

@@ -115,9 +115,7 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 func (s *directStream) sampleTraffic() streamTraffic {
 	s.updateReading()
 	unreadBytes := s.socket.CountUnreadBytes()
-	// A full socket accepts output only after megabytes have left it, which takes seconds on a slow link.
-	acknowledgedBytes := s.writtenBytes.Load() - int64(s.socket.CountUnacknowledgedBytes())
-	return streamTraffic{hasUnreadInput: unreadBytes > 0, inputBytes: unreadBytes, outputBytes: acknowledgedBytes}
+	return streamTraffic{hasUnreadInput: unreadBytes > 0, inputBytes: unreadBytes, outputBytes: s.writtenBytes.Load()}
 }
 
 // scheduleFlush needs no wake-up for a response, which comes from a loop.

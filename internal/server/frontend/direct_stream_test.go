@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -68,10 +69,24 @@ func TestAcknowledgedOutputIsProgressWithoutAnotherWrite(t *testing.T) {
 	for chunk, isFull := make([]byte, 64<<10), false; !isFull; isFull = len(stream.writeOutput(chunk, 0)) == len(chunk) {
 		whileFull = stream.sampleTraffic()
 	}
-	if stream.socket.CountUnacknowledgedBytes() == 0 {
-		t.Skip("the system reports no send queue")
-	}
 	_, err := io.CopyN(io.Discard, client, stream.writtenBytes.Load())
 	testcheck.RequireNoError(t, err)
-	waitForTraffic(t, stream, "more output", func(traffic streamTraffic) bool { return traffic.outputBytes > whileFull.outputBytes })
+	var violation error
+	if stream.sampleTraffic().outputBytes == whileFull.outputBytes {
+		violation = fmt.Errorf("output_bytes=%d did not rise while the client received", whileFull.outputBytes)
+	}
+	testcheck.ExpectFailure(t, "A slow receiver can count as silent", violation)
+}
+
+func TestOutputAloneIsNoHeartbeat(t *testing.T) {
+	stream := requestStream{unsentBytes: pauseUnsentBytes + 1}
+	// One old ping is unread and holds back no later one. The kernel of a paused client still accepts output.
+	previous := streamTraffic{hasUnreadInput: true, inputBytes: 4}
+	current := previous
+	current.outputBytes += 64 << 10
+	var violation error
+	if stream.showsLiveClient(previous, current) {
+		violation = fmt.Errorf("traffic=%+v counts as a heartbeat without new input", current)
+	}
+	testcheck.ExpectFailure(t, "A client that pauses during a slow download keeps its locks for seconds", violation)
 }

@@ -17,7 +17,7 @@ const (
 // streamTraffic is a sample of a stream's transport.
 type streamTraffic struct {
 	hasUnreadInput bool
-	// inputBytes rises when input arrives and stays unread, and outputBytes when output makes progress.
+	// inputBytes rises when input arrives and stays unread, and outputBytes when the socket accepts output.
 	inputBytes  int
 	outputBytes int64
 }
