@@ -57,6 +57,24 @@ The same commands on a quieter host. The cores waited for it for 48, 0.4 and 0.6
 
 At 50,000/s, transfers take as long as before, and a read 2.2 ms longer. The median peak is 7% lower, within the range of dec039d's runs. The longer stalls at the peak are untraced. The counts of failed transfers were not recorded.
 
+## With the commit wait for adds
+
+Three alternating runs of 20 s each, on the same kind of machine. Its cores waited for the host for 217, 15 and 8 s in the runs of dec039d, and for 50, 7 and 2 s in the others.
+
+| Figure | dec039d | 6aed5cb |
+|---|---|---|
+| At 50,000/s: transfer p50, ms | 9.7, 4.9, 4.7 | 6.4, 5.0, 4.9 |
+| Transfer p99, ms | 261, 10.1, 10.0 | 15.0, 12.2, 37.1 |
+| Read p50, ms | 6.8, 3.3, 3.3 | 5.9, 5.6, 5.5 |
+| With one fee account: transfer p99, ms | 15.7, 9.7, 10.4 | 16.9, 10.5, 10.8 |
+| On 60 nodes: transfer p50, ms | 19.5, 16.2, 15.0 | 18.0, 16.7, 15.6 |
+| Transfer p99, ms | 63, 37, 36 | 48, 175, 43 |
+| Peak, transfers/s | 100,822, 107,607, 125,580 | 111,335, 101,587, 112,668 |
+| At the peak: slowest transfer, ms | 395, 1,457, 253 | 240, 849, 445 |
+
+No transfer failed or was ambiguous. In the two quiet pairs, the median transfer on 9 nodes takes 0.2 ms longer, and each p99 at 50,000/s is higher. The outliers of 37 and 175 ms are untraced.
+dec039d also has a stall above 1 s at the peak.
+
 ## Earlier runs on one machine
 
 The runs in docs/benchmarks.md replace these.
