@@ -77,7 +77,7 @@ func checkCommitBehindDownload(t *testing.T, startDownload func(*testing.T, *DB)
 	}
 	testcheck.RequireNoError(t, <-download)
 	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
-	requireEqual(t, "coordinator", cluster.listRequests(isCommit)[0].node, cluster.nodes[0])
+	requireEqual(t, "zone of the coordinator", cluster.listRequests(isCommit)[0].node.address.Zone, "a")
 	return violation
 }
 
@@ -145,6 +145,21 @@ func TestOverdueCommitBehindManySmallResponsesAsksAnotherNode(t *testing.T) {
 			}
 			return results
 		}, "a", "b")
+		testcheck.ExpectFailure(t, "Go calls wait behind a slow download", violation)
+	})
+}
+
+func TestOverdueCommitLeavesAZoneWhoseConnectionsAllDownload(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		violation := checkCommitBehindDownload(t, func(t *testing.T, db *DB) <-chan error {
+			results := make(chan error, 2)
+			for _, address := range db.config.Endpoints[:2] {
+				get := &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{keyB}}}}
+				go func() { results <- dropValue(findConnection(db, address).roundTrip(t.Context(), get)) }()
+			}
+			time.Sleep(time.Second)
+			return results
+		}, "a", "a", "b")
 		testcheck.ExpectFailure(t, "Go calls wait behind a slow download", violation)
 	})
 }

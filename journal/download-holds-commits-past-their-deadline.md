@@ -20,3 +20,6 @@ an ambiguous one. `TestOverdueCommitKeepsItsResponseWhileAllConnectionsDownload`
 
 A model that attacked this fix also delayed a commit for 9 to 12 s behind 75 responses of 40 kB, whose frames carry old cluster times.
 Counting such ticks would also match every busy connection, so that was rejected without a trial. `TestOverdueCommitBehindManySmallResponsesAsksAnotherNode` is expected to fail.
+
+Another showed a wait of 20 s while all nodes of `Zone` sent downloads, because the client picks no other zone then. It came too late for an attempt.
+`TestOverdueCommitLeavesAZoneWhoseConnectionsAllDownload` is expected to fail.
