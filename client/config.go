@@ -54,7 +54,7 @@ type Config struct {
 	TransactionTimeout time.Duration
 	// IdleTimeout is the longest pause between the calls of an interactive
 	// transaction. The default is 5 seconds. Behind a proxy, the transfer of a
-	// step or a response can count as a pause.
+	// response can count as a pause.
 	IdleTimeout time.Duration
 	// SilenceTimeout is how long a node may send nothing, despite a ping, before
 	// its requests fail over. It must be well above the network round trip time.

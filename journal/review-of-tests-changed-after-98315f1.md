@@ -76,3 +76,56 @@ Each row of the README's known issues has an `ExpectFailure` call with its title
 These changes were read only in part. 39eb564 undid the append budget and removed its tests, so "Large deletes can end a node with a small full disk" is a known issue again.
 `TestFlushSurvivesATransientLackOfSpace` is back, unchanged. The rows above about a full disk, large appends and large checkpoints no longer apply.
 A full disk now keeps only one spare log segment. Further known issues are a quarantine that must stay, and bursts of large scans.
+
+## From 0789439 to f2839a5
+
+Another model read every changed test, `.ci/run` and the manual. It wrote only the two commits under "Changed by the review". No test was removed.
+Verdicts come from reading, except where a mutant or a run is named. It did not run the manual's procedures.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| Thirty tests of the client | Virtual time, with the same timeouts and assertions | As strict in time. **Weaker** in transport, because their sockets are in memory |
+| `TestPromptResponseBeforeASilentStreamIsNotLate` | One dial instead of up to ten | Stricter |
+| `TestUploadOfAStepIsNotIdleTime` | None, but its node has an idle timeout again | **Weaker**: a retry can pass it. `TestOnlyASlowFramePostponesTheIdleTimeout` covers the first attempt, without sockets |
+| `TestSilentClientLosesItsReservationsAndCanTakeThemAgain` | It also repeats beside a slow node | **Slightly weaker**: an unrelated slow node can excuse a rare bug. One whole attempt must pass |
+| `TestScanSeesACommitThatResolvesAboveTheLeaseholdersClock` | A put, and an add whose response is held | As strict. Both cases without clocks fail if `NewerTimestamp` is zero, or is the scan's arrival |
+| `TestRollbackOvertakesAnUpload` | The maximum `IdleTimeout` | As strict, because only the rollback can release the lock |
+| Two tests of disk moves | Waits in the set-up | As strict |
+| The order of adds after a delay, and the locks of a cut-off open transaction | Expected failures became assertions | Stricter. Five tests of adds fail without the commit wait |
+| `TestHeldResponseDelaysNoResolutionAndPrecedesLaterSteps` | A clock step holds the response, instead of the add's age | As strict |
+| `TestAcknowledgedOutputIsProgressWithoutAnotherWrite` | New, and an expected failure since its fix was undone | The bug is open |
+| `.ci/run` | `GORACE` sets two options for shadow memory | As strict. It skips no further test and suppresses no report |
+
+Two new expected failures show a cause and not its effect. `TestOutputAloneIsNoHeartbeat` calls one predicate, and the test in the table samples one counter.
+`TestRollbackThatReachesOnlyOtherNodesBacksOff` covers the download of its known issue, but not the upload.
+
+### Changed by the review
+
+- No test of the client failed without the last sleep of `waitForOutcome`, which delays an ambiguous result until the commit's deadline. `TestCloseMakesACommitAmbiguousOnlyPastTheDeadlineOfItsID` (001317f) does.
+- The two tests of `inspect` behind a load balancer failed 4 times in 10 stalls of 3.2 s. Since aeb6b8f they repeat an inspection that took 500 ms, and failed in none of 10.
+  A mutant that keeps the isolated backend still fails.
+
+### Repeated runs
+
+All ran on two busy cores, and none failed. These counts do not exclude rare failures.
+
+| Tests | Without the race detector | With it |
+|---|---|---|
+| 40 tests of the client in virtual time | Over 450 each | Over 20 each |
+| The four new tests of the frontend | 300 | 150 |
+| The changed tests of the server, and two others of slow uploads, at c2b384c | Not run | 10 |
+
+### Promises that became weaker
+
+| Subject | 0789439 | After it |
+|---|---|---|
+| A commit with adds | One more round trip if its stamps showed a lag | A commit wait, or a request of up to 1 s |
+| `GetOutcome` of a commit | No further request | One or two, for up to 1 s |
+| An open transaction with locks whose coordinator is cut off from a group | Outlasted up to 1.8 s | Aborts within 1 s, and its retries at once |
+| A response that takes over `IdleTimeout` behind a proxy | Not idle time | Aborts the first attempt. On 98315f1 it aborted every attempt |
+| An overdue Go commit behind a large response | Waited for its response | Asks another node, so a false condition can be reported as `ErrUnavailable` |
+| A log-only node | Ready | Not ready |
+| One differing zone after an upgrade | Repaired by emptying it, which could lose the only copy | Repaired with writes, and the application decides about absent keys |
+
+The README has nine more known issues and lost one, which was fixed. Each of its 41 rows has an `ExpectFailure` call with its title, and each call has its row.
+The links and test names in the README and `docs/` resolve.
