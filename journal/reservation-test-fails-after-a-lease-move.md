@@ -11,4 +11,7 @@ An injected lease move gives the same message. The failed run left no log that s
 
 **Review.** A model that did not write the change read it, and found it as strict. It added the slow coordinator to the causes, and noted that an unrelated election could excuse a rare bug.
 
+**Second failure.** A later review saw all ten attempts fail within 2.8 s, under the race detector on two busy cores. A node can stay slow for longer, so each attempt now has the next node as its coordinator.
+With one arbitrary node forced to be slow, 2 of 8 runs failed in that way before, and none of 8 after.
+
 **Cost.** None in the product.

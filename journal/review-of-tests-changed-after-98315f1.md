@@ -77,9 +77,9 @@ These changes were read only in part. 39eb564 undid the append budget and remove
 `TestFlushSurvivesATransientLackOfSpace` is back, unchanged. The rows above about a full disk, large appends and large checkpoints no longer apply.
 A full disk now keeps only one spare log segment. Further known issues are a quarantine that must stay, and bursts of large scans.
 
-## From 0789439 to f2839a5
+## From 0789439 to e2e75b2
 
-Another model read every changed test, `.ci/run` and the manual. It wrote only the two commits under "Changed by the review". No test was removed.
+Another model read every changed test, `.ci/run` and the manual. It wrote only the three changes under "Changed by the review". No test was removed.
 Verdicts come from reading, except where a mutant or a run is named. It did not run the manual's procedures.
 
 | Test or check | Change | Verdict |
@@ -94,6 +94,7 @@ Verdicts come from reading, except where a mutant or a run is named. It did not 
 | The order of adds after a delay, and the locks of a cut-off open transaction | Expected failures became assertions | Stricter. Five tests of adds fail without the commit wait |
 | `TestHeldResponseDelaysNoResolutionAndPrecedesLaterSteps` | A clock step holds the response, instead of the add's age | As strict |
 | `TestAcknowledgedOutputIsProgressWithoutAnotherWrite` | New, and an expected failure since its fix was undone | The bug is open |
+| `checkCommitBehindDownload` | It checks the coordinator's zone instead of its node | As strict, because its earlier callers have one node in that zone |
 | `.ci/run` | `GORACE` sets two options for shadow memory | As strict. It skips no further test and suppresses no report |
 
 Two new expected failures show a cause and not its effect. `TestOutputAloneIsNoHeartbeat` calls one predicate, and the test in the table samples one counter.
@@ -104,10 +105,11 @@ Two new expected failures show a cause and not its effect. `TestOutputAloneIsNoH
 - No test of the client failed without the last sleep of `waitForOutcome`, which delays an ambiguous result until the commit's deadline. `TestCloseMakesACommitAmbiguousOnlyPastTheDeadlineOfItsID` (001317f) does.
 - The two tests of `inspect` behind a load balancer failed 4 times in 10 stalls of 3.2 s. Since aeb6b8f they repeat an inspection that took 500 ms, and failed in none of 10.
   A mutant that keeps the isolated backend still fails.
+- `TestSilentClientLosesItsReservationsAndCanTakeThemAgain` [used up its attempts](reservation-test-fails-after-a-lease-move.md) in one run. Each attempt now has another coordinator, with the same assertions.
 
 ### Repeated runs
 
-All ran on two busy cores, and none failed. These counts do not exclude rare failures.
+These other runs used two busy cores, and none failed. These counts do not exclude rare failures.
 
 | Tests | Without the race detector | With it |
 |---|---|---|

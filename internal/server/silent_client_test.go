@@ -33,8 +33,12 @@ func (s pausableSocket) Write(output []byte) (int, error) {
 }
 
 func connectPausableNode(t *testing.T, pause *sync.Mutex) testNode {
-	return connectWithDialer(t, func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return connectPausableEndpoint(t, sharedCluster.Endpoints[0], pause)
+}
+
+func connectPausableEndpoint(t *testing.T, endpoint string, pause *sync.Mutex) testNode {
+	return connectWithDialer(t, func(ctx context.Context, _ string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
 		return pausableSocket{socket, pause}, err
 	})
 }
@@ -152,7 +156,8 @@ func TestSilentClientLosesItsReservationsAndCanTakeThemAgain(t *testing.T) {
 			const maxAttemptCount = 10
 			for attemptCount := 1; ; attemptCount++ {
 				lossCount := countLosses() + countClusterEvents(t, "slowness_ended")
-				err := checkReservationsOfSilentClient(t, makeStep)
+				// A node can count as slow for minutes, so each attempt has another coordinator.
+				err := checkReservationsOfSilentClient(t, sharedCluster.Endpoints[(attemptCount-1)%len(sharedCluster.Endpoints)], makeStep)
 				if err == nil {
 					return
 				} else if countLosses()+countClusterEvents(t, "slowness_detected") == lossCount || attemptCount == maxAttemptCount {
@@ -165,12 +170,12 @@ func TestSilentClientLosesItsReservationsAndCanTakeThemAgain(t *testing.T) {
 }
 
 // checkReservationsOfSilentClient returns an error if a rival gets the key while the client is not silent.
-func checkReservationsOfSilentClient(t *testing.T, makeStep func(key []byte) *parakvv1.TransactionStep) error {
+func checkReservationsOfSilentClient(t *testing.T, endpoint string, makeStep func(key []byte) *parakvv1.TransactionStep) error {
 	var pause sync.Mutex
-	node, key := connectSharedNode(t), newKeyFactory()("a")
+	node, key := connectNode(t, endpoint), newKeyFactory()("a")
 	streamContext, closeStream := context.WithCancel(t.Context())
 	defer closeStream()
-	id, stream := node.createTransactionID(key), connectPausableNode(t, &pause).openMultiplex(streamContext)
+	id, stream := node.createTransactionID(key), connectPausableEndpoint(t, endpoint, &pause).openMultiplex(streamContext)
 	reserveAsRival := func(timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
