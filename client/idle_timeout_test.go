@@ -97,6 +97,6 @@ func TestRetryBehindALoadBalancerOutlastsASlowStep(t *testing.T) {
 		if result.AttemptCount > 1 {
 			violation = fmt.Errorf("attempt_count=%d without a conflict or a fault", result.AttemptCount)
 		}
-		testcheck.ExpectFailure(t, "A slow response behind a proxy aborts a Go transaction's first attempt", violation)
+		testcheck.ExpectFailure(t, "A slow response behind a proxy aborts a Go transaction", violation)
 	})
 }
