@@ -15,3 +15,7 @@ Small Prepares and reads that wait for a lock are unchanged.
 In the finder's script, the leaseholder now sends 113 MiB, and the slowest small commit takes 0.5 s.
 
 **Cost.** Such a call that is lost is repeated one round trip and up to 10 ms later. A large Prepare is still repeated while it is replicated: 192 MiB of batches sent 321 MiB, against 563 MiB before.
+
+**Still open.** A model that tested this fix showed that 500 concurrent puts of 15,000 bytes still send about three times their size, because each Prepare is judged alone. Other commits then take up to 3 s, as before.
+Beside 32 concurrent gets of 1 MB, they take up to 3 s instead of 7 s. That cause is not established: a `Locate` may overtake a read that waits for its lease query. No further fix was tried.
+`TestSmallRelayedWritesAreNotResentWhileTheyAreInTransit` is the expected failure, for the puts only.

@@ -51,3 +51,38 @@ func TestRelayedReadIsResentAfterALossOrAFailover(t *testing.T) {
 		})
 	}
 }
+
+// Together, the values take about 250 ms on each link. Only a Prepare of 16 KiB or more waits for its path to drain.
+func TestSmallRelayedWritesAreNotResentWhileTheyAreInTransit(t *testing.T) {
+	const putCount = 16
+	checkWithValues := func(t *testing.T, valueBytes int) error {
+		s := startScript(t)
+		s.partitionHost(s.observer, s.awaitLeaseholder(bob).Host)
+		s.requireSuccess(s.checkRead(bob))
+		s.cluster.Network.BytesPerSecond = slowLinkBytesPerSecond
+		batches := s.recordMessages(messages{class: prepares, key: bob, from: s.observer})
+		var puts []*transaction
+		for index := range putCount {
+			puts = append(puts, s.submitBatch(s.observer, makePut(fmt.Sprint(bob, "/", index), testcheck.MakeRandomText(1, valueBytes))))
+		}
+		for _, put := range puts {
+			put.awaitResponse()
+		}
+		deliveryCount := 0
+		for _, envelope := range batches.envelopes {
+			deliveryCount += len(envelope.Body.(*wire.PrepareBatch).Items)
+		}
+		if deliveryCount > 3*putCount {
+			return fmt.Errorf("delivery_count=%d for put_count=%d, expected at most three for each", deliveryCount, putCount)
+		}
+		return nil
+	}
+	t.Run("17000 bytes", func(t *testing.T) {
+		if err := checkWithValues(t, 17_000); err != nil {
+			t.Fatal(err)
+		}
+	})
+	t.Run("15000 bytes", func(t *testing.T) {
+		testcheck.ExpectFailure(t, "Many relayed calls can fill the links of their relay", checkWithValues(t, 15_000))
+	})
+}
