@@ -77,9 +77,9 @@ These changes were read only in part. 39eb564 undid the append budget and remove
 `TestFlushSurvivesATransientLackOfSpace` is back, unchanged. The rows above about a full disk, large appends and large checkpoints no longer apply.
 A full disk now keeps only one spare log segment. Further known issues are a quarantine that must stay, and bursts of large scans.
 
-## From 0789439 to e2e75b2
+## From 0789439 to e15dd03
 
-Another model read every changed test, `.ci/run` and the manual. It wrote only the three changes under "Changed by the review". No test was removed.
+Another model read every changed test, `.ci/run` and the manual. It wrote only the four changes under "Changed by the review". No test was removed.
 Verdicts come from reading, except where a mutant or a run is named. It did not run the manual's procedures.
 
 | Test or check | Change | Verdict |
@@ -106,6 +106,9 @@ Two new expected failures show a cause and not its effect. `TestOutputAloneIsNoH
 - The two tests of `inspect` behind a load balancer failed 4 times in 10 stalls of 3.2 s. Since aeb6b8f they repeat an inspection that took 500 ms, and failed in none of 10.
   A mutant that keeps the isolated backend still fails.
 - `TestSilentClientLosesItsReservationsAndCanTakeThemAgain` [used up its attempts](reservation-test-fails-after-a-lease-move.md) in one run. Each attempt now has another coordinator, with the same assertions.
+- With its node forced to be slow, `TestRollbackOvertakesAnUpload` waited for the whole upload in 2 of 2 runs, because the client opens no second connection to such a node.
+  The tests of slow uploads now choose a node that is not slow, and passed the one of 8 runs that had the same condition. That limit of the client is in the README, and has no test of its own.
+  A node that becomes slow during such a test, and stays so for over a minute, can still fail it.
 
 ### Repeated runs
 
@@ -124,10 +127,10 @@ These other runs used two busy cores, and none failed. These counts do not exclu
 | A commit with adds | One more round trip if its stamps showed a lag | A commit wait, or a request of up to 1 s |
 | `GetOutcome` of a commit | No further request | One or two, for up to 1 s |
 | An open transaction with locks whose coordinator is cut off from a group | Outlasted up to 1.8 s | Aborts within 1 s, and its retries at once |
-| A response that takes over `IdleTimeout` behind a proxy | Not idle time | Aborts the first attempt. On 98315f1 it aborted every attempt |
+| A response that takes over `IdleTimeout` behind a proxy | Not idle time | Aborts the first attempt, whose retry may lack the time. On 98315f1 it aborted every attempt |
 | An overdue Go commit behind a large response | Waited for its response | Asks another node, so a false condition can be reported as `ErrUnavailable` |
 | A log-only node | Ready | Not ready |
 | One differing zone after an upgrade | Repaired by emptying it, which could lose the only copy | Repaired with writes, and the application decides about absent keys |
 
-The README has nine more known issues and lost one, which was fixed. Each of its 41 rows has an `ExpectFailure` call with its title, and each call has its row.
+The README has ten more known issues and lost one, which was fixed. Each of its 42 rows has an `ExpectFailure` call with its title, and each call has its row.
 The links and test names in the README and `docs/` resolve.

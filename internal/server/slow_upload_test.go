@@ -21,15 +21,26 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-// startSlowUplink returns the address of a proxy that forwards at most 200 kB/s per connection to the shared node.
+// findFastEndpoint avoids a slow node, to which the client opens no second connection. A node can count as slow for minutes.
+func findFastEndpoint(t *testing.T) string {
+	index := slices.IndexFunc(sharedCluster.Endpoints, func(endpoint string) bool {
+		node := connectNode(t, endpoint)
+		defer node.connection.Close()
+		return node.countEvents("slowness_ended") == node.countEvents("slowness_detected")
+	})
+	return sharedCluster.Endpoints[max(index, 0)]
+}
+
+// startSlowUplink returns the address of a proxy that forwards at most 200 kB/s per connection to a shared node.
 func startSlowUplink(t *testing.T) (address string, forwardedBytes *atomic.Int64) {
 	forwardedBytes = new(atomic.Int64)
+	endpoint := findFastEndpoint(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	forwardConnection := func(socket net.Conn) {
 		defer socket.Close()
-		backend, err := net.Dial("tcp", sharedCluster.Endpoints[0])
+		backend, err := net.Dial("tcp", endpoint)
 		if err != nil {
 			return
 		}
