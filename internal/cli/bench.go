@@ -29,6 +29,8 @@ type localBenchFields struct {
 	ZoneJitterMS        float64  `json:"zone_jitter_ms"`
 	NodeFlags           []string `json:"node_flags,omitempty"`
 	ClusterStartSeconds float64  `json:"cluster_start_seconds"`
+	// IsDurable is false if the nodes kept their data in memory.
+	IsDurable bool `json:"is_durable"`
 }
 
 func newBenchCommand() *cobra.Command {
@@ -49,6 +51,7 @@ func newBenchCommand() *cobra.Command {
 	isLocal := flags.Bool("local", false, "run against a temporary local cluster, described by the flags below")
 	localFlags := newClusterFlagSet(&options)
 	parentDirectory := addParentDirectoryFlag(localFlags)
+	localFlags.BoolVar(&options.IsMemoryBacked, "memory-backed", false, "keep the data on tmpfs, to show the software's share of the latency; nothing is durable")
 	flags.AddFlagSet(localFlags)
 	command.MarkFlagsOneRequired("endpoints", "local")
 	command.MarkFlagsMutuallyExclusive("endpoints", "local")
@@ -165,7 +168,7 @@ func runLocalWorkload(
 	return benchResult{Report: report, Local: true, localBenchFields: &localBenchFields{
 		Nodes: options.NodeCount, Ranges: options.RangeCount, Groups: options.GroupCount, NodeFlags: options.NodeFlags,
 		ZoneDelayMS: options.ZoneDelay.Seconds() * 1000, ZoneJitterMS: options.ZoneJitter.Seconds() * 1000,
-		ClusterStartSeconds: startDuration.Seconds(),
+		ClusterStartSeconds: startDuration.Seconds(), IsDurable: !options.IsMemoryBacked,
 	}}, errors.Join(err, cluster.Close())
 }
 

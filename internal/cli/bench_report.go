@@ -10,6 +10,9 @@ func printBenchResult(output io.Writer, result benchResult) error {
 	fmt.Fprintf(table, "Cluster\t%d nodes, %d ranges, %d groups", result.NodeCount, result.RangeCount, result.GroupCount)
 	if result.Local {
 		fmt.Fprintf(table, ", %g ms one-way zone delay, ready after %.1f s", result.ZoneDelayMS, result.ClusterStartSeconds)
+		if !result.IsDurable {
+			fmt.Fprint(table, "\nDurability\tNONE: the data was in memory, so no latency includes a sync to a disk")
+		}
 	}
 	fmt.Fprintf(table, "\nWorkload\t%s API, %s commit, %d accounts, skew %g, seed %d\n",
 		result.API, result.CommitProtocol, result.AccountCount, result.Skew, result.Seed)

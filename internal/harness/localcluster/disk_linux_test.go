@@ -17,3 +17,10 @@ func TestTemporaryClusterRejectsTmpfs(t *testing.T) {
 	_, err := StartTemporary(t.Context(), directory, GetDefaultOptions())
 	testcheck.CheckErrorText(t, err, "tmpfs")
 }
+
+func TestMemoryBackedClusterRejectsOtherFileSystems(t *testing.T) {
+	options := GetDefaultOptions()
+	options.IsMemoryBacked = true
+	_, err := StartTemporary(t.Context(), "/proc", options)
+	testcheck.CheckErrorText(t, err, "expected tmpfs")
+}

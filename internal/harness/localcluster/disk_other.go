@@ -2,6 +2,6 @@
 
 package localcluster
 
-// checkOnDisk accepts every path: only Linux commonly keeps its temporary
+// isInMemory takes every path to be on a disk: only Linux commonly keeps its temporary
 // directory in memory.
-func checkOnDisk(string) error { return nil }
+func isInMemory(string) (bool, error) { return false, nil }

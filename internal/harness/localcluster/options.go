@@ -41,6 +41,8 @@ type Options struct {
 	// NodeFlags come last in every `node start` command line, so they override
 	// the flags that the launcher sets.
 	NodeFlags []string `json:"node_flags"`
+	// IsMemoryBacked makes StartTemporary keep the data on tmpfs, where nothing is durable.
+	IsMemoryBacked bool `json:"-"`
 	// Executable is the parakv binary. Empty is the running program.
 	Executable string `json:"-"`
 }

@@ -29,14 +29,14 @@ type supervisor struct {
 	removeCluster func() error
 }
 
-// StartTemporary starts a cluster in a new directory below parentDirectory,
-// which must be on a disk. An empty parentDirectory selects one. The nodes and
-// the directory are removed by Close, or when the calling process ends.
+// StartTemporary starts a cluster in a new directory below parentDirectory, which must
+// be on a disk, or on tmpfs with options.IsMemoryBacked. An empty parentDirectory selects one.
+// The nodes and the directory are removed by Close, or when the calling process ends.
 func StartTemporary(ctx context.Context, parentDirectory string, options Options) (*Cluster, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	directory, err := CreateDiskDirectory(parentDirectory)
+	directory, err := createTemporaryDirectory(parentDirectory, options.IsMemoryBacked)
 	if err != nil {
 		return nil, err
 	}
@@ -57,13 +57,19 @@ func StartTemporary(ctx context.Context, parentDirectory string, options Options
 // default if that is empty. It rejects a file system in memory, where a sync is
 // free and latency metrics would be meaningless.
 func CreateDiskDirectory(parentDirectory string) (string, error) {
-	candidates := []string{parentDirectory}
-	if parentDirectory == "" {
-		candidates = []string{os.TempDir(), "/var/tmp", "."}
+	return createTemporaryDirectory(parentDirectory, false)
+}
+
+func createTemporaryDirectory(parentDirectory string, isMemoryBacked bool) (string, error) {
+	candidates := []string{os.TempDir(), "/var/tmp", "."}
+	if parentDirectory != "" {
+		candidates = []string{parentDirectory}
+	} else if isMemoryBacked {
+		candidates = []string{"/dev/shm"}
 	}
 	var failures []error
 	for _, candidate := range candidates {
-		err := checkOnDisk(candidate)
+		err := checkFileSystem(candidate, isMemoryBacked)
 		if err == nil {
 			var directory string
 			if directory, err = os.MkdirTemp(candidate, temporaryPrefix); err == nil {
@@ -73,6 +79,18 @@ func CreateDiskDirectory(parentDirectory string) (string, error) {
 		failures = append(failures, fmt.Errorf("directory=%q: %w", candidate, err))
 	}
 	return "", errors.Join(failures...)
+}
+
+func checkFileSystem(path string, isMemoryExpected bool) error {
+	isMemory, err := isInMemory(path)
+	switch {
+	case err != nil || isMemory == isMemoryExpected:
+		return err
+	case isMemory:
+		return errors.New("the file system is tmpfs or ramfs, expected a disk")
+	default:
+		return errors.New("the file system is not in memory, expected tmpfs or ramfs")
+	}
 }
 
 func launchSupervisor(executable, directory string) (*supervisor, error) {
