@@ -2,28 +2,10 @@ package directory
 
 import (
 	"slices"
-	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
-
-// Settings are the cluster-wide parameters.
-type Settings struct {
-	HistoryRetention time.Duration
-	OutcomeRetention time.Duration
-	// RepairDelay is how long a node is unreachable before its replicas are rebuilt.
-	RepairDelay time.Duration
-	// MaxRangeBytes is the size above which a range is split.
-	MaxRangeBytes uint64
-	// FixedGroupCount leaves out the system group. If it is zero, the group count
-	// follows the node count.
-	FixedGroupCount uint32
-	// CopyBytesPerSecond limits each copy of a replica that is not a repair.
-	CopyBytesPerSecond uint64
-	// IsBalancingPaused stops automatic splits and moves, except those of repair
-	// and decommissioning.
-	IsBalancingPaused bool
-}
 
 // Node describes one data directory and the process that serves it.
 type Node struct {
@@ -73,7 +55,9 @@ type Range struct {
 type Directory struct {
 	ClusterID uint64
 	Version   uint64
-	Settings  Settings
+	// ActiveVersion is the cluster version that an operator has finalized. It never decreases.
+	ActiveVersion clusterversion.Version
+	Settings      Settings
 	// LastRangeID is the highest range ID in use.
 	LastRangeID kv.RangeID
 	// Handovers are pending. A group is in at most one.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// formatVersion 1 lacks Maintenance.HistoryStart, 2 lacks Abandonments, and 3 lacks Commands. All are still decoded.
-const formatVersion = 4
+// formatVersion 1 lacks Maintenance.HistoryStart, 2 lacks Abandonments, 3 lacks Commands, and 4 lacks
+// ActiveVersion, Settings.ChangeRetention and Settings.MaxBlockingTime. All are still decoded.
+const formatVersion = 5
 
 // quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
 const quarantinedFlag = 1 << 6
@@ -33,13 +35,12 @@ func (d *Directory) codeFields(c *codec.Codec) {
 	}
 	codec.Fixed(c, &d.ClusterID)
 	codec.Uint(c, &d.Version)
-	codec.Int(c, &d.Settings.HistoryRetention)
-	codec.Int(c, &d.Settings.OutcomeRetention)
-	codec.Int(c, &d.Settings.RepairDelay)
-	codec.Uint(c, &d.Settings.MaxRangeBytes)
-	codec.Uint(c, &d.Settings.FixedGroupCount)
-	codec.Uint(c, &d.Settings.CopyBytesPerSecond)
-	c.Bool(&d.Settings.IsBalancingPaused)
+	if version >= 5 {
+		codec.Uint(c, &d.ActiveVersion)
+	} else {
+		d.ActiveVersion = clusterversion.Initial
+	}
+	d.Settings.code(c, version)
 	codec.Uint(c, &d.LastRangeID)
 	codec.Slice(c, &d.Handovers, (*Handover).Code)
 	d.Maintenance.code(c, version)

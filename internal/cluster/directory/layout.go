@@ -11,6 +11,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
@@ -38,6 +39,8 @@ type Layout struct {
 	GroupCount int
 	// Zero fields of Settings select the defaults.
 	Settings Settings
+	// ActiveVersion zero selects clusterversion.Latest.
+	ActiveVersion clusterversion.Version
 }
 
 // Build returns the first directory of a cluster. Adjacent ranges go to
@@ -55,12 +58,15 @@ func Build(layout Layout) (*Directory, error) {
 		return nil, fmt.Errorf("group_count=%d must be between 1 and range_count=%d", groupCount, len(starts))
 	}
 	d := &Directory{
-		ClusterID: layout.ClusterID,
-		Version:   initialVersion,
-		Nodes:     slices.Clone(layout.Nodes),
+		ClusterID:     layout.ClusterID,
+		Version:       initialVersion,
+		ActiveVersion: cmp.Or(layout.ActiveVersion, clusterversion.Latest),
+		Nodes:         slices.Clone(layout.Nodes),
 		Settings: Settings{
 			HistoryRetention: cmp.Or(layout.Settings.HistoryRetention, time.Hour),
 			OutcomeRetention: cmp.Or(layout.Settings.OutcomeRetention, 24*time.Hour),
+			ChangeRetention:  layout.Settings.ChangeRetention,
+			MaxBlockingTime:  cmp.Or(layout.Settings.MaxBlockingTime, DefaultMaxBlockingTime),
 			RepairDelay:      cmp.Or(layout.Settings.RepairDelay, 5*time.Minute),
 
 			MaxRangeBytes:      cmp.Or(layout.Settings.MaxRangeBytes, 100<<20),

@@ -9,8 +9,9 @@ import (
 )
 
 // Version 1 differs only in its Lock, which has a kind of its own (lock_v1.go), and version 2 only in HasSumBudget.
+// Version 3 lacks the commands of cluster version 1.
 // A new version also needs a new format version of the store, which makes earlier builds reject the data.
-const minEntryFormatVersion, entryFormatVersion = 1, 3
+const minEntryFormatVersion, entryFormatVersion = 1, 4
 
 // compressedFlag is added to the version of an entry whose commands are compressed.
 const compressedFlag = 0x80

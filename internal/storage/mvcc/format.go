@@ -16,10 +16,11 @@ import (
 
 // formatVersion numbers all encodings in a data directory, also those of the checkpoints and
 // the log. Version 3 added the upper tier, version 4 the log entries of version 2, version 5
-// those of version 3, the format marker and the tables' checksum lists, and version 6 the nonces that depend on
-// the incarnation, the command RaiseAdds and the directories of version 3. A store of an earlier version is valid as it is.
+// those of version 3, the format marker and the tables' checksum lists, version 6 the nonces that depend on
+// the incarnation, the command RaiseAdds and the directories of version 3, and version 7 the formats of cluster
+// version 1. A store of an earlier version is valid as it is.
 const (
-	formatVersion    = 6
+	formatVersion    = 7
 	minFormatVersion = 2
 )
 

@@ -1,0 +1,15 @@
+package clusterversion
+
+// A release that changes a peer message, a log entry or a stored format sets Earliest to the Latest
+// of its predecessor, and increments Latest. It deletes the gates up to Earliest, and adds one
+// with the value Latest for each change. Decoders of stored data keep all earlier versions.
+const (
+	// Earliest is the lowest version that this release can write.
+	Earliest Version = 1
+	// Latest is the highest version of this release.
+	Latest Version = 1
+)
+
+// Rehearsal is the gate of a version that no release supports. Tests upgrade to it, so that
+// the procedure is exercised before a release depends on it.
+const Rehearsal = Gate(Latest + 1)
