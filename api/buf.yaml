@@ -1,1 +1,5 @@
 version: v2
+lint:
+  use: [STANDARD]
+  # Services have no suffix, and some calls share their messages.
+  except: [SERVICE_SUFFIX, RPC_REQUEST_RESPONSE_UNIQUE, RPC_REQUEST_STANDARD_NAME, RPC_RESPONSE_STANDARD_NAME]

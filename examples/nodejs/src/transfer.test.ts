@@ -89,7 +89,7 @@ test("a transfer commits behind a balancer that sends each call to the next node
     const forwarded = request.pipe(sessions[callCount++ % sessions.length].request(request.headers));
     forwarded.on("error", () => response.destroy());
     forwarded.on("trailers", (trailers) => response.addTrailers(trailers));
-    forwarded.on("response", ({ ":status": _, ...headers }) => {
+    forwarded.on("response", ({ ":status": _status, ...headers }) => {
       response.writeHead(200, { "content-type": "application/grpc" });
       if ("grpc-status" in headers) response.addTrailers(headers);
       forwarded.pipe(response);

@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# Checks and tests the alerting rules.
+set -euo pipefail
+
+promtool check rules deploy/alerts.yml
+promtool test rules deploy/alerts_test.yml

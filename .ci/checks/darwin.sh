@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Vets and builds for macOS, on which no test runs.
+set -euo pipefail
+
+export GOOS=darwin GOARCH=arm64
+go vet ./...
+go build -o "$CI_WORK_DIRECTORY/parakv-darwin" ./cmd/parakv
