@@ -64,6 +64,8 @@ type Config struct {
 	// AlternatesShardMerge merges and splits the shards whatever their load. It is for
 	// the simulation, whose loops take no time, and gains a server nothing.
 	AlternatesShardMerge bool
+	// ToleratedStall is as in liveness.Config.
+	ToleratedStall time.Duration
 	// MaxActiveRequests is the highest sum of the admission windows of the loops.
 	MaxActiveRequests int
 	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.

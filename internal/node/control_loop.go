@@ -53,6 +53,8 @@ func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDire
 		},
 		OnChange:   func() { c.hasLivenessChanged = true },
 		OnRollback: c.handleRollbackProof,
+
+		ToleratedStall: n.config.ToleratedStall,
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)
 	c.createTasks(storedDirectory)

@@ -82,6 +82,8 @@ type Config struct {
 	MaxConnectionCount int
 	// CheckpointLogBytes is as in node.Config, so a test can reach a checkpoint with little data.
 	CheckpointLogBytes int
+	// ToleratedStall is as in liveness.Config, so a test can keep a stall of its process from counting as a fault.
+	ToleratedStall time.Duration
 	// FS wraps the disk for the store and the log, so a test can make it fail.
 	FS vfs.FS
 	// Logger may be nil.

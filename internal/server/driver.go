@@ -99,6 +99,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			DeltaBudgetCount:   config.planMemory().deltaBudgetCount,
 			RetainedLogBytes:   config.planMemory().retainedLogBytes,
 			BatchInterval:      config.BatchInterval,
+			ToleratedStall:     config.ToleratedStall,
 		})
 		return err
 	})

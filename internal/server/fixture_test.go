@@ -21,12 +21,12 @@ import (
 // conditionTimeout only ends a test that would otherwise hang.
 const conditionTimeout = 2 * time.Minute
 
-// sharedCluster serves the tests that inject no fault.
+// sharedCluster serves the tests that inject no fault and flood no node.
 var sharedCluster *servertest.Cluster
 
 func TestMain(m *testing.M) {
 	var err error
-	if sharedCluster, err = servertest.Start(servertest.Options{}); err != nil {
+	if sharedCluster, err = servertest.Start(servertest.Options{ToleratesStalls: true}); err != nil {
 		log.Fatal(err)
 	}
 	exitCode := m.Run()
@@ -34,6 +34,12 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	os.Exit(exitCode)
+}
+
+// startDedicatedCluster is for a test that floods a node, whose backlog and used budgets would affect later tests.
+func startDedicatedCluster(t *testing.T) *servertest.Cluster {
+	t.Helper()
+	return servertest.StartCluster(t, servertest.Options{ToleratesStalls: true})
 }
 
 // testNode calls one node through the generated stubs.

@@ -140,7 +140,7 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		}
 		if p.awaitingResponseSince == 0 {
 			p.awaitingResponseSince = now
-		} else if p.hasAwaitedResponse(now, suspicionTimeout) && !p.suspected.Swap(true) {
+		} else if p.hasAwaitedResponse(now, suspicionTimeout+t.config.ToleratedStall) && !p.suspected.Swap(true) {
 			changed = true
 		}
 		t.sendHeartbeat(p, now)

@@ -170,7 +170,8 @@ func (t *Tracker) ObserveLag(now, localLag, busyLag time.Duration) (hasChanged b
 	t.expireLagReports(now)
 	lag := max(localLag, t.measureLinkLag(now))
 	peerPeakLag := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.PeakLag }, lag)
-	if hasChanged = t.lag.observeSample(now, lag, lagMargin+busyLag+lagFactor*peerPeakLag); hasChanged {
+	hasChanged = t.lag.observeSample(now, lag, lagMargin+t.config.ToleratedStall+busyLag+lagFactor*peerPeakLag)
+	if hasChanged {
 		t.getOrCreatePeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
 		t.config.OnChange()
 	}

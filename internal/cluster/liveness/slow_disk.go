@@ -63,7 +63,8 @@ func (t *Tracker) ObserveSync(now, duration, busyLag time.Duration) (hasChanged,
 	own := t.lag.typicalSync.median
 	t.getOrCreatePeer(t.config.NodeID).lag.typicalSync.Store(int64(own))
 	peers := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.TypicalSyncDuration }, own)
-	if hasChanged = t.lag.disk.observeSample(now, own, syncMargin+busyLag+lagFactor*peers); hasChanged {
+	hasChanged = t.lag.disk.observeSample(now, own, syncMargin+t.config.ToleratedStall+busyLag+lagFactor*peers)
+	if hasChanged {
 		t.getOrCreatePeer(t.config.NodeID).lag.hasSlowDisk.Store(t.lag.disk.isSlow)
 		t.config.OnChange()
 	}

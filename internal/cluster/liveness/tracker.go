@@ -59,6 +59,11 @@ type Config struct {
 	OnChange func()
 	// OnRollback reports a peer's proof that this node's disk was rolled back.
 	OnRollback func(peer kv.NodeID, seen wire.Run)
+	// ToleratedStall is added to the lag at which a node or its disk counts as slow, and to the
+	// silence after which a peer is suspected. Promises and leases do not depend on it.
+	// It keeps a busy machine from aborting the transactions of a test that injects no fault. It
+	// is zero elsewhere, because it delays failover (journal/stall-tolerant-test-clusters.md).
+	ToleratedStall time.Duration
 }
 
 type peer struct {

@@ -20,6 +20,9 @@ import (
 // readyTimeout only ends a test that would otherwise hang.
 const readyTimeout = 2 * time.Minute
 
+// toleratedStall exceeds the duration of any test.
+const toleratedStall = time.Hour
+
 // zones are assigned to the nodes in turn.
 var zones = [...]string{"a", "b", "c"}
 
@@ -36,6 +39,9 @@ type Options struct {
 	TLSDirectory string
 	// Uninitialized leaves the nodes waiting for Admin.Initialize.
 	Uninitialized bool
+	// ToleratesStalls keeps the nodes from counting as slow or suspected on a busy machine, which would
+	// abort open transactions and move leases. Set it unless the test injects a fault.
+	ToleratesStalls bool
 	// Configure may change the configuration of each node before its first start.
 	Configure func(index int, config *server.Config)
 }
@@ -142,6 +148,9 @@ func (c *Cluster) AddNode() (int, error) {
 		MemtableBytes:        8 << 20,
 	}
 	config.JoinAddresses = c.listJoinAddresses()
+	if c.options.ToleratesStalls {
+		config.ToleratedStall = toleratedStall
+	}
 	if c.options.Configure != nil {
 		c.options.Configure(index, &config)
 	}
