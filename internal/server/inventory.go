@@ -75,7 +75,7 @@ func (d dataDirectory) checkInventory() (isUnverifiedCopy bool, err error) {
 	// A copy can lack the inventory too, and so does a killed node of an earlier release.
 	if isReadable := json.Unmarshal(content, &stored) == nil; !isReadable {
 		return raftlog.IsCopy(d.getLogPath())
-	} else if stored.FileID == raftlog.ReadFileID(path) {
+	} else if raftlog.IsSameFile(stored.FileID, raftlog.ReadFileID(path)) {
 		return stored.IsUnverifiedCopy, nil
 	}
 	for _, expected := range stored.Files {
@@ -101,6 +101,9 @@ func (s *Server) recordDataFiles() error {
 
 // recordOpenedNode follows the opening of the store and the log.
 func (s *Server) recordOpenedNode() error {
+	if raftlog.ReadFileID(s.dataDirectory.getLogPath()) == raftlog.UnknownFileID {
+		s.config.Logger.Warn("statx reports no file IDs, so each restart counts as one on a copy of the data directory, and waits for all other voters; allow statx")
+	}
 	s.isUnverifiedCopy = false
 	return s.writeInventory(nil)
 }

@@ -74,6 +74,8 @@ func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64, inhe
 	case !hasRecord || isOutdatedRecord:
 		return ContinuityUnrecorded, nil
 	case l.isSuperseded:
+	case record.MayBeCopy:
+		return ContinuityUnrecorded, nil
 	case hasSharedWord || record.IsFromThisBoot:
 		isContinuous = true
 	default:
@@ -83,7 +85,10 @@ func (l *Log) checkContinuity(lastBatches [2]batchID, previousRunID uint64, inhe
 		} else if err != nil {
 			return ContinuityUnknown, err
 		}
-		isContinuous = slices.ContainsFunc(lastBatches[:], func(last batchID) bool { return bytes.Equal(recorded, l.encodeCleanStop(last)) })
+		isContinuous = slices.ContainsFunc(lastBatches[:], func(last batchID) bool {
+			current, areFilesIdentified := l.encodeCleanStop(last)
+			return areFilesIdentified && bytes.Equal(recorded, current)
+		})
 	}
 	if isContinuous {
 		return ContinuityProven, nil
@@ -99,16 +104,20 @@ func (r RunRecord) isInherited(inheritedEnds map[uint64]Position) bool {
 	})
 }
 
-// encodeCleanStop requires that no other goroutine uses the log.
-func (l *Log) encodeCleanStop(last batchID) []byte {
+// encodeCleanStop requires that no other goroutine uses the log. areFilesIdentified is false
+// if the ID or the change time of a file is unknown, in which case data proves nothing.
+func (l *Log) encodeCleanStop(last batchID) (data []byte, areFilesIdentified bool) {
 	d, names := l.segments.directory, []string{endMarkerName}
 	for _, s := range l.segments.list {
 		names = append(names, s.number.formatName())
 	}
-	data := binary.LittleEndian.AppendUint64(nil, uint64(last))
+	areFilesIdentified = true
+	data = binary.LittleEndian.AppendUint64(nil, uint64(last))
 	for _, name := range names {
-		data = binary.LittleEndian.AppendUint64(data, d.readFileID(d.getPath(name)))
-		data = binary.LittleEndian.AppendUint64(data, uint64(d.readChangeTime(d.getPath(name))))
+		fileID, changeTime := d.readFileID(d.getPath(name)), d.readChangeTime(d.getPath(name))
+		areFilesIdentified = areFilesIdentified && fileID != UnknownFileID && changeTime != unknownChangeTime
+		data = binary.LittleEndian.AppendUint64(data, fileID)
+		data = binary.LittleEndian.AppendUint64(data, uint64(changeTime))
 	}
-	return data
+	return data, areFilesIdentified
 }

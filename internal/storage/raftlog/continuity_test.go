@@ -16,11 +16,14 @@ type machine struct {
 	storage hostDirectory
 	// runID stands for the store's record of the latest run.
 	runID, runCount uint64
+	// readFileID and readChangeTime are those of Options.
+	readFileID     func(string) uint64
+	readChangeTime func(string) int64
 }
 
 func newMachine(t *testing.T) *machine {
 	m := &machine{T: t, path: t.TempDir()}
-	m.storage = hostDirectory{path: t.TempDir(), logPath: m.path, systemPath: m.path}
+	m.storage = hostDirectory{path: t.TempDir(), logPath: m.path, systemPath: m.path, readFileID: ReadFileID}
 	m.reboot()
 	return m
 }
@@ -35,7 +38,7 @@ func (m *machine) reboot() {
 func (m *machine) tryStartLog() (*Log, error) {
 	log, err := Open(Options{
 		Directory: m.path, SegmentBytes: testSegmentBytes, SharedMemory: m.memory, HostStorage: m.storage, PreviousRunID: m.runID,
-		RunInBackground: func(task func()) { task() },
+		RunInBackground: func(task func()) { task() }, ReadFileID: m.readFileID, ReadChangeTime: m.readChangeTime,
 	}, func([]byte) error { return nil })
 	requireNoError(m, err)
 	requireNoError(m, log.StartRun())

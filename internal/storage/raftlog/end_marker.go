@@ -60,7 +60,7 @@ func (d directory) readEndMarker() (last endMarkerEntry, isCopy bool, err error)
 		return endMarkerEntry{}, false, nil
 	}
 	last, found := decodeEndMarker(data)
-	return last, found && last.markerFileID != d.readFileID(d.getPath(endMarkerName)), err
+	return last, found && !IsSameFile(last.markerFileID, d.readFileID(d.getPath(endMarkerName))), err
 }
 
 // checkEnd compares the recovered end with the marker. A copy can be made again, so it is

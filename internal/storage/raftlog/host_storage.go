@@ -20,6 +20,8 @@ type RunRecord struct {
 	// End was durable in the log. It covers every finished sync if IsFromThisBoot is set.
 	End            Position
 	IsFromThisBoot bool
+	// MayBeCopy is set if the record's file ID is unknown. Such a record can disprove continuity, but not prove it.
+	MayBeCopy bool
 }
 
 // HostStorage holds one RunRecord per log ID outside the log's volume. A record outlives a reboot.
@@ -50,6 +52,7 @@ type hostDirectory struct {
 	systemPath string
 	// bootID is zero if the kernel has none.
 	bootID, addressHash uint64
+	readFileID          func(path string) uint64
 }
 
 // getSystemHostStorage prefers the CacheDirectory of a systemd service, whose /var/tmp may be private.
@@ -57,7 +60,7 @@ func getSystemHostStorage(logPath, address string) hostDirectory {
 	table := crc64.MakeTable(crc64.ECMA)
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // The checksum of no bytes is zero.
 	return hostDirectory{
-		path: cmp.Or(os.Getenv("CACHE_DIRECTORY"), "/var/tmp"), logPath: logPath, systemPath: "/var",
+		path: cmp.Or(os.Getenv("CACHE_DIRECTORY"), "/var/tmp"), logPath: logPath, systemPath: "/var", readFileID: ReadFileID,
 		bootID: crc64.Checksum(bootID, table), addressHash: crc64.Checksum([]byte(address), table),
 	}
 }
@@ -71,26 +74,30 @@ func (d hostDirectory) getPath(logID uint64) string {
 func (d hostDirectory) ReadRecord(logID uint64) (record RunRecord, found bool) {
 	content := make([]byte, runRecordBytes)
 	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(content[8*index:]) }
-	if path := d.getPath(logID); !readOwnedFile(path, content) || !hasValidChecksum(content) || getField(0) != ReadFileID(path) {
+	path := d.getPath(logID)
+	if !readOwnedFile(path, content) || !hasValidChecksum(content) {
+		return RunRecord{}, false
+	}
+	recordedID, currentID := getField(0), d.readFileID(path)
+	mayBeCopy := recordedID == UnknownFileID || currentID == UnknownFileID
+	if !mayBeCopy && recordedID != currentID {
 		return RunRecord{}, false
 	}
 	isFromThisBoot := d.bootID != 0 && getField(1) == d.bootID
 	if !isFromThisBoot && getField(5) != d.addressHash {
 		return RunRecord{}, false
 	}
-	return RunRecord{RunIDs: [2]uint64{getField(2), getField(3)}, End: Position(getField(4)), IsFromThisBoot: isFromThisBoot}, true
+	return RunRecord{RunIDs: [2]uint64{getField(2), getField(3)}, End: Position(getField(4)), IsFromThisBoot: isFromThisBoot, MayBeCopy: mayBeCopy}, true
 }
 
-// CreateRecord rejects a directory that a snapshot of the data volume would include. If that volume
-// is also the system's, the host has no better directory, and the snapshot is one of the machine.
 func (d hostDirectory) CreateRecord(logID uint64, runIDs [2]uint64, end Position) (RunRecordWriter, error) {
 	record := &runRecordFile{path: d.getPath(logID), bootID: d.bootID, addressHash: d.addressHash, runIDs: runIDs}
-	if isSameVolume(d.logPath, d.path) && !isSameVolume(d.logPath, d.systemPath) {
-		return nil, removeOwnedFile(record.path, fmt.Errorf("directory=%q is on the volume of the data directory", d.path))
+	err := d.checkVolume()
+	if err != nil {
+		return nil, removeOwnedFile(record.path, err)
 	}
-	var err error
 	record.file, err = replaceOwnedFile(record.path, func(file *os.File) []byte {
-		record.fileID = ReadFileID(file.Name())
+		record.fileID = d.readFileID(file.Name())
 		return record.encode(end)
 	})
 	if err != nil {
@@ -102,9 +109,19 @@ func (d hostDirectory) CreateRecord(logID uint64, runIDs [2]uint64, end Position
 	return record, nil
 }
 
-func isSameVolume(firstPath, secondPath string) bool {
-	var first, second syscall.Stat_t
-	return syscall.Stat(firstPath, &first) == nil && syscall.Stat(secondPath, &second) == nil && first.Dev == second.Dev
+// checkVolume rejects a directory that a snapshot of the data volume may include. If that volume
+// is also the system's, the host has no better directory, and the snapshot is one of the machine.
+func (d hostDirectory) checkVolume() error {
+	var logStatus, recordStatus, systemStatus syscall.Stat_t
+	err := errors.Join(syscall.Stat(d.logPath, &logStatus), syscall.Stat(d.path, &recordStatus))
+	if err != nil {
+		return fmt.Errorf("compare the volumes of directory=%q and the data directory: %w", d.path, err)
+	}
+	isOnSystemVolume := syscall.Stat(d.systemPath, &systemStatus) == nil && systemStatus.Dev == logStatus.Dev
+	if recordStatus.Dev == logStatus.Dev && !isOnSystemVolume {
+		return fmt.Errorf("directory=%q is on the volume of the data directory", d.path)
+	}
+	return nil
 }
 
 type runRecordFile struct {

@@ -109,7 +109,8 @@ func (l *Log) RecordCleanStop() error {
 	l.segments.close()
 	d := l.segments.directory
 	err := errors.Join(l.endMarker.close(true), d.advanceModificationTimes(), l.closeRunRecord())
-	return errors.Join(err, d.replaceFile(cleanStopName, l.encodeCleanStop(l.lastBatch)))
+	cleanStop, _ := l.encodeCleanStop(l.lastBatch) // checkContinuity accepts no record with an unidentified file.
+	return errors.Join(err, d.replaceFile(cleanStopName, cleanStop))
 }
 
 // advanceModificationTimes makes every file differ from its earlier states for a copy tool
