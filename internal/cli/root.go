@@ -93,6 +93,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 		newNodeCommand(),
 		newPlacementCommand(),
+		newSettingsCommand(),
 		newInitCommand(),
 		newCertCommand(),
 		newClusterCommand(),

@@ -23,7 +23,13 @@ const (
 	layoutPollInterval = 200 * time.Millisecond
 )
 
-// Placement calls the Placement service on any node that responds. It learns the
+// directoryServices are the services of one node that read and change the directory.
+type directoryServices struct {
+	parakvv1.PlacementClient
+	parakvv1.ClusterClient
+}
+
+// Placement calls the Placement and Cluster services on any node that responds. It learns the
 // cluster's other nodes, so it outlives those that it started with. It belongs to
 // one goroutine.
 type Placement struct {
@@ -38,7 +44,7 @@ func (p *Pool) NewPlacement(addresses []string) *Placement {
 }
 
 // call runs send on one node after another, until one gives a definite response.
-func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv1.PlacementClient) error) error {
+func (p *Placement) call(ctx context.Context, send func(context.Context, directoryServices) error) error {
 	if len(p.addresses) == 0 {
 		return errors.New("endpoints is empty, expected HOST:PORT addresses")
 	}
@@ -53,7 +59,7 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 			_, err = p.pool.fetchCluster(callCtx, connection)
 		}
 		if err == nil {
-			err = send(callCtx, parakvv1.NewPlacementClient(connection))
+			err = send(callCtx, directoryServices{parakvv1.NewPlacementClient(connection), parakvv1.NewClusterClient(connection)})
 		}
 		cancel()
 		switch failure := status.Convert(err); {
@@ -77,7 +83,7 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, parakvv
 
 // GetLayout load reports the cluster.
 func (p *Placement) GetLayout(ctx context.Context) (layout *parakvv1.Layout, err error) {
-	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) (err error) {
+	err = p.call(ctx, func(ctx context.Context, service directoryServices) (err error) {
 		layout, err = service.GetLayout(ctx, &parakvv1.GetLayoutRequest{})
 		return err
 	})
@@ -107,8 +113,8 @@ func (p *Placement) WaitForLayout(ctx context.Context, check func(*parakvv1.Layo
 
 // callWithVersion is call for a change, and passes send the current directory version. An attempt
 // that timed out may still arrive, and that version keeps it from undoing a later command.
-func (p *Placement) callWithVersion(ctx context.Context, send func(ctx context.Context, service parakvv1.PlacementClient, version uint64) error) error {
-	return p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
+func (p *Placement) callWithVersion(ctx context.Context, send func(ctx context.Context, service directoryServices, version uint64) error) error {
+	return p.call(ctx, func(ctx context.Context, service directoryServices) error {
 		layout, err := service.GetLayout(ctx, &parakvv1.GetLayoutRequest{})
 		if err != nil {
 			return err
@@ -122,7 +128,7 @@ func (p *Placement) callWithVersion(ctx context.Context, send func(ctx context.C
 
 // SetNodeState returns once the directory has the state.
 func (p *Placement) SetNodeState(ctx context.Context, nodeID uint32, state parakvv1.NodeState) error {
-	return p.callWithVersion(ctx, func(ctx context.Context, service parakvv1.PlacementClient, version uint64) error {
+	return p.callWithVersion(ctx, func(ctx context.Context, service directoryServices, version uint64) error {
 		_, err := service.SetNodeState(ctx, &parakvv1.SetNodeStateRequest{NodeId: nodeID, State: state, ObservedDirectoryVersion: version})
 		return err
 	})
@@ -130,7 +136,7 @@ func (p *Placement) SetNodeState(ctx context.Context, nodeID uint32, state parak
 
 // SplitRanges returns the cluster's new range count.
 func (p *Placement) SplitRanges(ctx context.Context, keys [][]byte) (rangeCount uint32, err error) {
-	err = p.call(ctx, func(ctx context.Context, service parakvv1.PlacementClient) error {
+	err = p.call(ctx, func(ctx context.Context, service directoryServices) error {
 		response, err := service.SplitRanges(ctx, &parakvv1.SplitRangesRequest{Keys: keys})
 		rangeCount = response.GetRangeCount()
 		return err
@@ -140,7 +146,7 @@ func (p *Placement) SplitRanges(ctx context.Context, keys [][]byte) (rangeCount 
 
 // UpdateSettings returns all settings after the changes.
 func (p *Placement) UpdateSettings(ctx context.Context, changes *parakvv1.PlacementSettings) (settings *parakvv1.PlacementSettings, err error) {
-	err = p.callWithVersion(ctx, func(ctx context.Context, service parakvv1.PlacementClient, version uint64) (err error) {
+	err = p.callWithVersion(ctx, func(ctx context.Context, service directoryServices, version uint64) (err error) {
 		request := proto.CloneOf(changes)
 		request.ObservedDirectoryVersion = version
 		settings, err = service.UpdateSettings(ctx, request)

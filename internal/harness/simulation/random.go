@@ -15,6 +15,7 @@ const (
 	streamWorkload
 	streamLayoutScenario
 	streamLayoutChanges
+	streamOperator
 )
 
 type random struct{ *rand.Rand }

@@ -34,6 +34,8 @@ type run struct {
 	injector *injector
 	changer  *layoutChanger
 	workload *workload
+	// operatorRandom selects the changes of settings and the steps of an upgrade.
+	operatorRandom random
 }
 
 // Run executes the scenario of the seed and returns the first broken guarantee
@@ -50,7 +52,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	}
 	defer cluster.Close()
 	cluster.Network.ZoneDelay, cluster.Network.Jitter, cluster.Network.LossReportProbability = s.zoneDelay, s.jitter, s.lossReportProbability
-	r := &run{scenario: s, cluster: cluster}
+	r := &run{scenario: s, cluster: cluster, operatorRandom: newRandom(seed, streamOperator)}
 	r.injector = &injector{cluster: cluster, scenario: s, random: newRandom(seed, streamFaults), faultCounts: map[string]uint64{}}
 	r.changer = &layoutChanger{injector: r.injector, random: newRandom(seed, streamLayoutChanges)}
 	r.workload = &workload{cluster: cluster, scenario: s, injector: r.injector, random: newRandom(seed, streamWorkload), counts: map[string]uint64{}}
@@ -123,6 +125,7 @@ func (r *run) executeRound(loss dataLoss) error {
 	r.workload.startClient(func(generator *client) { generator.generateLoad(loadEnd) })
 	r.injector.injectFaults(duration)
 	r.changer.changeLayout(duration)
+	r.scheduleSettingsChanges(duration)
 	if err := c.RunFor(duration); err != nil {
 		return err
 	}

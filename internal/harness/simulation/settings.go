@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"time"
+
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
@@ -20,4 +22,32 @@ func (c *Cluster) ChangeSettings(proposer *Host, change func(*directory.Settings
 		return err
 	}
 	return results[0]
+}
+
+// scheduleSettingsChanges makes half of the rounds raise and lower the settings at random times within duration.
+func (r *run) scheduleSettingsChanges(duration time.Duration) {
+	for range sampleElement(r.operatorRandom, 0, 0, 2, 8) {
+		r.cluster.Schedule(time.Duration(r.operatorRandom.Int64N(int64(duration))), r.proposeRandomSettings)
+	}
+}
+
+// proposeRandomSettings keeps each retention at or above its initial value, from which the checks derive what may have expired.
+func (r *run) proposeRandomSettings() {
+	random, initial := r.operatorRandom, r.cluster.Directory.Settings
+	host := sampleElement(random, r.cluster.Hosts...)
+	if host.process == nil {
+		return
+	}
+	sampleFactor := func() time.Duration { return sampleElement[time.Duration](random, 1, 1, 3, 1000) }
+	host.ProposeSettings(func(settings *directory.Settings) {
+		settings.HistoryRetention = initial.HistoryRetention * sampleFactor()
+		settings.OutcomeRetention = initial.OutcomeRetention * sampleFactor()
+		settings.ChangeRetention = initial.ChangeRetention * sampleFactor()
+		settings.RepairDelay = initial.RepairDelay * sampleElement[time.Duration](random, 1, 2)
+		settings.MaxBlockingTime = initial.MaxBlockingTime / sampleElement[time.Duration](random, 1, 2, 8)
+	}, func(err error) {
+		if err == nil {
+			r.injector.faultCounts["settings_change"]++
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/settings"
 )
 
 // reserveTimeout ends an attempt that a paused initial member would keep pending.
@@ -63,11 +64,10 @@ func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeReq
 }
 
 func convertLayout(request *parakvv1.InitializeRequest) (directory.Layout, error) {
-	const maxMicroseconds = uint64(100 * 365 * 24 * time.Hour / time.Microsecond)
 	var err error
 	convertDuration := func(name string, microseconds uint64) time.Duration {
-		if microseconds > maxMicroseconds {
-			err = status.Errorf(codes.InvalidArgument, "%s=%d exceeds %d, which is 100 years", name, microseconds, maxMicroseconds)
+		if microseconds > settings.MaxMicroseconds {
+			err = status.Errorf(codes.InvalidArgument, "%s=%d exceeds %d, which is 100 years", name, microseconds, settings.MaxMicroseconds)
 		}
 		return time.Duration(microseconds) * time.Microsecond
 	}
