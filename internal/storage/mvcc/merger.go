@@ -39,7 +39,7 @@ type merger struct {
 // requestMerges follows any event that may make a merge due.
 func (s *Store) requestMerges() {
 	if s.options.MergesSynchronously {
-		s.mergeWhileDue()
+		s.mergeTask.run()
 	} else {
 		s.mergeTask.requestRun()
 	}

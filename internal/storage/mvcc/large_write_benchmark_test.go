@@ -1,0 +1,106 @@
+package mvcc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// virtualTimeMerger runs the merges that the production rates allow between two flushes of a node.
+type virtualTimeMerger struct {
+	*Store
+	scale                 float64
+	credits, writtenBytes [sourceCount]float64
+	// garbage is the latest estimate.
+	garbage garbageEstimate
+}
+
+func (m *virtualTimeMerger) getBytesPerFlush(b *testing.B, source int) float64 {
+	scaledSeconds := float64(nodeTransfersPerFlush) / nodeTransferRate / m.scale
+	if source == garbageSource {
+		var err error
+		m.garbage, err = m.estimateGarbage(m.getLayout(), m.getCollectionPlan())
+		requireNoError(b, err)
+		return m.garbage.getMergeRate() * scaledSeconds
+	}
+	if byteCount := m.getMergeBytesPerFlush(m.getLayout(), source); byteCount > 0 {
+		return max(byteCount, minMergeBytesPerSecond*scaledSeconds)
+	}
+	return 0
+}
+
+func (m *virtualTimeMerger) runStep(source int) (readBytes int, err error) {
+	if source == garbageSource {
+		return m.mergeGarbage(m.getLayout(), m.garbage)
+	}
+	return m.mergePartition(m.getLayout(), source)
+}
+
+func (m *virtualTimeMerger) flushAndMerge(b *testing.B) {
+	requireNoError(b, m.Flush())
+	if expired := m.findExpiredBounds(m.getLayout()); expired.Lower != nil {
+		requireNoError(b, m.removeExpiredRows(expired))
+	}
+	for source := range sourceCount {
+		m.credits[source] += m.getBytesPerFlush(b, source)
+		for m.credits[source] > 0 {
+			if m.getBytesPerFlush(b, source) == 0 {
+				m.credits[source] = 0
+				break
+			}
+			mergedBytes := m.counters.mergedBytes.Load()
+			readBytes, err := m.runStep(source)
+			requireNoError(b, err)
+			m.credits[source] -= float64(readBytes) + ingestionCostBytes/m.scale
+			m.writtenBytes[source] += float64(m.counters.mergedBytes.Load() - mergedBytes)
+		}
+	}
+}
+
+// BenchmarkLargeStoreWrites grows a store with as many flushes as a full-size one, each divided by
+// the scale. It reports the bytes written per flushed byte during the last third. Run it with -benchtime 1x.
+func BenchmarkLargeStoreWrites(b *testing.B) {
+	// Tables are larger than to scale, because each merge step takes time in proportion to their number.
+	const tableCount = 400
+	const flushesPerCollection = 15 * 60 * nodeTransferRate / nodeTransfersPerFlush
+	for _, shape := range storeShapes {
+		b.Run(shape.name, func(b *testing.B) {
+			store := openStoreWithoutMerges(b, Options{Directory: "store", FS: vfs.NewMem(), MemtableBytes: uint64(memtableBytes / shape.writeScale)})
+			store.tableBytes = shape.storedBytes / shape.writeScale / tableCount
+			ledger, session := newScaledLedger(shape.writeScale), store.NewSession()
+			merger := virtualTimeMerger{Store: store, scale: float64(shape.writeScale)}
+			transfersPerFlush, accountCount := nodeTransfersPerFlush/shape.writeScale, len(ledger.balanceTimestamps)
+			for start := 0; start < accountCount; start += 16 * transfersPerFlush {
+				ledger.createAccounts(session, start, min(start+16*transfersPerFlush, accountCount))
+				merger.flushAndMerge(b)
+			}
+			flushCount := shape.storedBytes / storedBytesPerTransfer / nodeTransfersPerFlush
+			runCountSum := 0
+			for flushIndex := range flushCount {
+				if flushIndex == flushCount-flushCount/3 {
+					store.counters.flushedBytes.Store(0)
+					merger.writtenBytes, runCountSum = [sourceCount]float64{}, 0
+				}
+				ledger.writeTransfers(session, transfersPerFlush, true)
+				if now := ledger.getTimestamp(); flushIndex%flushesPerCollection == 0 {
+					requireNoError(b, store.StartCollection(now.Add(-time.Hour), now.Add(-24*time.Hour)).PublishSpans([]CompleteSpans{wholeStore}))
+				}
+				merger.flushAndMerge(b)
+				runCountSum += store.GetStatistics().SortedRunCount
+			}
+			flushedBytes, amplification := float64(store.counters.flushedBytes.Load()), 1.0
+			for _, byteCount := range merger.writtenBytes {
+				amplification += byteCount / flushedBytes
+			}
+			b.ReportMetric(amplification, "write-amplification")
+			b.ReportMetric(merger.writtenBytes[garbageSource]/flushedBytes, "by-garbage")
+			b.ReportMetric(merger.writtenBytes[upperPartition]/flushedBytes, "by-upper-tier")
+			b.ReportMetric(merger.writtenBytes[lowerPartition]/flushedBytes, "by-lower-tier")
+			b.ReportMetric(float64(runCountSum)/float64(flushCount/3), "max-runs")
+			b.ReportMetric(float64(store.getLayout().byteCount)*merger.scale/1e9, "full-scale-GB")
+			session.Close()
+			requireNoError(b, store.Close())
+		})
+	}
+}
