@@ -29,6 +29,7 @@ type localBenchFields struct {
 	ZoneJitterMS        float64  `json:"zone_jitter_ms"`
 	NodeFlags           []string `json:"node_flags,omitempty"`
 	ClusterStartSeconds float64  `json:"cluster_start_seconds"`
+	Cold                bool     `json:"cold"`
 	// IsDurable is false if the nodes kept their data in memory.
 	IsDurable bool `json:"is_durable"`
 }
@@ -52,7 +53,9 @@ func newBenchCommand() *cobra.Command {
 	localFlags := newClusterFlagSet(&options)
 	parentDirectory := addParentDirectoryFlag(localFlags)
 	localFlags.BoolVar(&options.IsMemoryBacked, "memory-backed", false, "keep the data on tmpfs, to show the software's share of the latency; nothing is durable")
+	isCold := localFlags.Bool("cold", false, "keep the tables out of the page cache (Linux)")
 	flags.AddFlagSet(localFlags)
+	command.MarkFlagsMutuallyExclusive("cold", "memory-backed")
 	command.MarkFlagsOneRequired("endpoints", "local")
 	command.MarkFlagsMutuallyExclusive("endpoints", "local")
 
@@ -75,9 +78,12 @@ func newBenchCommand() *cobra.Command {
 			return errors.New("--tls-directory needs --endpoints; with --local, pass --tls")
 		}
 		var result benchResult
-		if *isLocal {
+		switch {
+		case *isCold:
+			result, err = runColdWorkload(command, *parentDirectory, options, config)
+		case *isLocal:
 			result, err = runLocalWorkload(command, *parentDirectory, options, func(*localcluster.Cluster) workload.Config { return config })
-		} else {
+		default:
 			result.Report, err = runWorkload(command, config)
 		}
 		if err != nil {
@@ -124,6 +130,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "unmeasured load before the measured time")
 	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "limit of one transfer or read, from its intended start")
 	flags.IntVar(&config.AccountCount, "accounts", config.AccountCount, "number of accounts")
+	flags.Int64Var(&config.PreloadBytes, "preload-bytes", 0, "ledger history per node to import before the load")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "seed of the transfers and their arrivals")
 	flags.Lookup("seed").DefValue = "random"
 	flags.StringVar((*string)(&config.API), "api", string(config.API), "batch; interactive to read both balances and then write; or grpc for unary batches to all nodes in turn")

@@ -52,6 +52,7 @@ func printBenchResult(output io.Writer, result benchResult) error {
 	}
 	fmt.Fprintf(table, "Compaction\t%s, write amplification %.1f, highest backlog %.2f, %d write stalls\n",
 		compaction, result.WriteAmplification, result.MaxStoreBacklog, result.WriteStallCount)
+	fmt.Fprintf(table, "Tables\t%d MiB per node, %.2f reads per transfer\n", result.StoredBytesPerNode>>20, result.DiskReadsPerTransfer)
 	fmt.Fprintf(table, "Generator\t%.0f µs of CPU per transfer, peak %d MiB, start lag p50 %.2f ms, p99 %.2f ms\n",
 		result.GeneratorCPUMicrosecondsPerTransfer, result.PeakGeneratorMemoryBytes>>20, result.GeneratorLagP50MS, result.GeneratorLagP99MS)
 	checkResult := "verified"

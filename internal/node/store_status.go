@@ -12,5 +12,6 @@ func convertStoreStatistics(s mvcc.Statistics) *parakvv1.StoreStatus {
 		CompactionDebtBytes: s.CompactionDebtBytes, GarbageBytes: s.GarbageBytes, Backlog: s.Backlog,
 		WriteStallCount: s.WriteStallCount, WriteStallMicroseconds: uint64(s.WriteStallDuration.Microseconds()),
 		FilterNegativeCount: s.FilterNegativeCount, FilterFalsePositiveCount: s.FilterFalsePositiveCount, KeyFilterBytes: s.KeyFilterBytes,
+		TableReadCount: s.TableReadCount,
 	}
 }

@@ -34,6 +34,7 @@ var storeMetrics = []storeMetric{
 		func(s *storeStatus) float64 { return float64(s.GetWriteStallMicroseconds()) / 1e6 }),
 	defineStoreMetric(prometheus.CounterValue, "filter_negatives_total", "Reads for which the key filter excluded the tables.", (*storeStatus).GetFilterNegativeCount),
 	defineStoreMetric(prometheus.CounterValue, "filter_false_positives_total", "Reads of absent keys that reached the tables.", (*storeStatus).GetFilterFalsePositiveCount),
+	defineStoreMetric(prometheus.CounterValue, "table_reads_total", "Reads of tables that reached the file system.", (*storeStatus).GetTableReadCount),
 	defineStoreMetric(prometheus.GaugeValue, "key_filter_bytes", "Memory of the key filter.", (*storeStatus).GetKeyFilterBytes),
 }
 

@@ -478,8 +478,10 @@ type StoreStatus struct {
 	FilterNegativeCount      uint64  `protobuf:"varint,10,opt,name=filter_negative_count,json=filterNegativeCount,proto3" json:"filter_negative_count,omitempty"`
 	FilterFalsePositiveCount uint64  `protobuf:"varint,11,opt,name=filter_false_positive_count,json=filterFalsePositiveCount,proto3" json:"filter_false_positive_count,omitempty"`
 	KeyFilterBytes           uint64  `protobuf:"varint,12,opt,name=key_filter_bytes,json=keyFilterBytes,proto3" json:"key_filter_bytes,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The reads of tables that reached the file system, by requests and by background work.
+	TableReadCount uint64 `protobuf:"varint,13,opt,name=table_read_count,json=tableReadCount,proto3" json:"table_read_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -592,6 +594,13 @@ func (x *StoreStatus) GetFilterFalsePositiveCount() uint64 {
 func (x *StoreStatus) GetKeyFilterBytes() uint64 {
 	if x != nil {
 		return x.KeyFilterBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetTableReadCount() uint64 {
+	if x != nil {
+		return x.TableReadCount
 	}
 	return 0
 }
@@ -1216,7 +1225,7 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aS\n" +
 	"%StagingRecordCountsByCoordinatorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x04\n" +
 	"\vStoreStatus\x12\x1f\n" +
 	"\vlevel_bytes\x18\x01 \x03(\x04R\n" +
 	"levelBytes\x12(\n" +
@@ -1231,7 +1240,8 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x15filter_negative_count\x18\n" +
 	" \x01(\x04R\x13filterNegativeCount\x12=\n" +
 	"\x1bfilter_false_positive_count\x18\v \x01(\x04R\x18filterFalsePositiveCount\x12(\n" +
-	"\x10key_filter_bytes\x18\f \x01(\x04R\x0ekeyFilterBytes\"'\n" +
+	"\x10key_filter_bytes\x18\f \x01(\x04R\x0ekeyFilterBytes\x12(\n" +
+	"\x10table_read_count\x18\r \x01(\x04R\x0etableReadCount\"'\n" +
 	"\x11LocateKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"m\n" +
 	"\vKeyLocation\x12\x19\n" +

@@ -435,6 +435,11 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TableReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableReadCount))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.KeyFilterBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyFilterBytes))
 		i--
@@ -1263,6 +1268,9 @@ func (m *StoreStatus) SizeVT() (n int) {
 	}
 	if m.KeyFilterBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyFilterBytes))
+	}
+	if m.TableReadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TableReadCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2857,6 +2865,25 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeyFilterBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableReadCount", wireType)
+			}
+			m.TableReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableReadCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5472,6 +5499,25 @@ func (m *StoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeyFilterBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableReadCount", wireType)
+			}
+			m.TableReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableReadCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

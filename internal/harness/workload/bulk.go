@@ -28,12 +28,32 @@ func (r *run) getBulkConcurrency() int {
 }
 
 func (r *run) createAccounts(ctx context.Context) error {
-	var batchCount, createdCount atomic.Uint64
-	err := ProcessBatches(ctx, r.balanceIDs, writeBatchSize, r.getBulkConcurrency(), func(ctx context.Context, ids []keyID) error {
+	ids := r.ledger.listKeysInOrder(r.ledger.countBalances(), 0, includeEveryKey)
+	if r.config.Audit {
+		r.balanceIDs = ids
+	}
+	err := r.writeRows(ctx, r.ledger, ids, func(rowCount int) { r.config.reportProgress("creating accounts", rowCount, len(ids)) })
+	if err != nil {
+		return fmt.Errorf("creating accounts: %w", err)
+	}
+	return nil
+}
+
+func (l *ledger) makeInitialValue(id keyID) []byte {
+	if id.getRow() == rowBalance {
+		return strconv.AppendInt(nil, l.getInitialBalance(id.getAccount()), 10)
+	}
+	return l.appendRowValue(make([]byte, 0, maxValueBytes), id)
+}
+
+// writeRows stores the initial values of the keys allIDs of l. reportProgress gets the number of rows so far.
+func (r *run) writeRows(ctx context.Context, l *ledger, allIDs []keyID, reportProgress func(rowCount int)) error {
+	var batchCount, rowCount atomic.Uint64
+	return ProcessBatches(ctx, allIDs, writeBatchSize, r.getBulkConcurrency(), func(ctx context.Context, ids []keyID) error {
 		db := r.clients.getClient(batchCount.Add(1))
 		operations := make([]client.Operation, len(ids))
-		for index, key := range r.ledger.makeKeys(ids) {
-			operations[index] = client.Put(key, strconv.AppendInt(nil, r.ledger.getInitialBalance(ids[index].getAccount()), 10))
+		for index, key := range l.makeKeys(ids) {
+			operations[index] = client.Put(key, l.makeInitialValue(ids[index]))
 		}
 		_, err := RetryThroughOutage(ctx, func() (client.CommitResult, error) {
 			result, err := db.CommitBatch(ctx, operations...)
@@ -48,13 +68,9 @@ func (r *run) createAccounts(ctx context.Context) error {
 			}
 			return result, err
 		})
-		r.config.reportProgress("creating accounts", int(createdCount.Add(uint64(len(ids)))), len(r.balanceIDs))
+		reportProgress(int(rowCount.Add(uint64(len(ids)))))
 		return err
 	})
-	if err != nil {
-		return fmt.Errorf("creating accounts: %w", err)
-	}
-	return nil
 }
 
 // checkStoredLedger reads every key that the run may have written.
@@ -63,6 +79,9 @@ func (r *run) checkStoredLedger(ctx context.Context) error {
 	reader := finalReader{
 		checker: r.checker, concurrency: min(r.getBulkConcurrency(), maxFinalReadConcurrency), reportProgress: r.config.reportProgress,
 		getSource: func() rowSource { return r.clients.getClient(requestCount.Add(1)) },
+	}
+	if err := r.history.checkSample(ctx, reader.getSource(), reader.concurrency, &r.violations); err != nil {
+		return fmt.Errorf("read the imported history: %w", err)
 	}
 	return reader.checkStoredRows(ctx)
 }

@@ -32,8 +32,8 @@ type checker struct {
 	// versions holds the commit timestamp of each balance's last transfer, or 0.
 	versions []client.Timestamp
 	summary  balanceSummary
-	// recentEntries is nil without statements.
-	recentEntries []recentEntries
+	// recentEntries has only the accounts with an entry, and is nil without statements.
+	recentEntries map[account]recentEntries
 
 	summaries                              []*chunkSummary
 	isBalanceChecked                       []bool
@@ -48,7 +48,7 @@ func newChecker(l *ledger, violations *violationLog) *checker {
 		isBalanceChecked: make([]bool, l.countBalances()),
 	}
 	if l.hasEntries {
-		c.recentEntries = make([]recentEntries, l.accountCount)
+		c.recentEntries = map[account]recentEntries{}
 	}
 	for owner := range account(l.countBalances()) {
 		c.addToBalance(owner, l.getInitialBalance(owner), 0)
@@ -154,8 +154,11 @@ func (c *checker) replayCommit(commit event) {
 		c.addToBalance(t.feeAccount, t.fee, commit.timestamp)
 	}
 	if c.ledger.hasEntries {
-		c.recentEntries[t.source].addTransfer(t.number)
-		c.recentEntries[t.target].addTransfer(t.number)
+		for _, owner := range [...]account{t.source, t.target} {
+			entries := c.recentEntries[owner]
+			entries.addTransfer(t.number)
+			c.recentEntries[owner] = entries
+		}
 	}
 	if balance := c.balances[t.source]; balance < 0 {
 		c.violations.addViolation("transfer=%d committed and left account=%d with negative balance=%d", t.number, t.source, balance)

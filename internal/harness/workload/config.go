@@ -76,6 +76,8 @@ type Config struct {
 	RepeatsPerTransfer float64        `json:"repeats_per_transfer"`
 	Audit              bool           `json:"audit"`
 	CommitProtocol     CommitProtocol `json:"commit_protocol"`
+	// PreloadBytes is the ledger history per node that is imported before the load.
+	PreloadBytes int64 `json:"preload_bytes"`
 	// NodeFigures measures R and polls the status of every node. One of several
 	// concurrent runs is enough for that.
 	NodeFigures bool `json:"node_figures"`
@@ -143,6 +145,7 @@ func (c *Config) Validate() error {
 		CheckBounds("clients", c.ClientCount, 0, maxClientCount),
 		CheckBounds("accounts", c.AccountCount, 2, maxAccountCount),
 		CheckBounds("fee-accounts", c.FeeAccountCount, 0, maxAccountCount),
+		CheckBounds("preload-bytes", c.PreloadBytes, 0, maxPreloadBytes),
 		CheckBounds("skew", c.Skew, 0, maxSkew),
 		CheckBounds("reads-per-transfer", c.ReadsPerTransfer, 0, maxReadsPerTransfer),
 		CheckBounds("statements-per-transfer", c.StatementsPerTransfer, 0, maxReadsPerTransfer),

@@ -105,7 +105,7 @@ func (f *finalReader) scanSpan(ctx context.Context, span int) error {
 
 func (f *finalReader) readUnscannedKeys(ctx context.Context, firstSpan, lastSpan int) error {
 	var key []byte
-	ids := f.ledger.listKeysInOrder(f.transferCount, func(id keyID, prefix uint32) bool {
+	ids := f.ledger.listKeysInOrder(f.ledger.countBalances(), f.transferCount, func(id keyID, prefix uint32) bool {
 		span := int(prefix >> 24)
 		if span < firstSpan || span > lastSpan || f.unreadStarts[span] == nil || !f.isSubmitted(id) {
 			return false

@@ -8,12 +8,16 @@ import (
 	"sync/atomic"
 )
 
-// generatorGCPercent makes collections rare, because their delay counts as latency. The
-// generator's heap is small, so it can afford that.
-const generatorGCPercent = 400
+// generatorGCPercent makes collections rare, because their delay counts as latency. With
+// many accounts, the heap instead grows by at most maxGarbageBytes.
+const (
+	generatorGCPercent = 400
+	maxGarbageBytes    = 512 << 20
+)
 
 // prepareMemory must precede the load. The returned function restores the runtime's settings.
 func (r *run) prepareMemory() (restore func()) {
+	runtime.GC() // The checker reuses the memory of the list of all accounts.
 	r.checker = newChecker(r.ledger, &r.violations)
 	r.acknowledged = make([]atomic.Uint64, r.config.AccountCount)
 	clear(r.acknowledged) // This faults its pages in.
@@ -24,7 +28,10 @@ func (r *run) prepareMemory() (restore func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	previousPercent := debug.SetGCPercent(generatorGCPercent)
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	previousPercent := debug.SetGCPercent(int(min(generatorGCPercent, 100*maxGarbageBytes/statistics.HeapAlloc)))
 	return func() { debug.SetGCPercent(previousPercent) }
 }
 

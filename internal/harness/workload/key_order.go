@@ -12,18 +12,18 @@ const (
 
 func includeEveryKey(keyID, uint32) bool { return true }
 
-// listKeysInOrder returns the balances and the rows of the first transferCount transfers
+// listKeysInOrder returns the first balanceCount balances and the rows of the first transferCount transfers
 // for which isIncluded is true, sorted by the first 3 bytes of their sort prefixes. A batch of adjacent keys
 // touches few groups and few storage blocks, which makes bulk reads and writes
 // several times cheaper.
-func (l *ledger) listKeysInOrder(transferCount int, isIncluded func(id keyID, prefix uint32) bool) []keyID {
+func (l *ledger) listKeysInOrder(balanceCount, transferCount int, isIncluded func(id keyID, prefix uint32) bool) []keyID {
 	visitSortKeys := func(visit func(bucket int, sortKey keyID)) {
 		visitID := func(id keyID) {
 			if prefix := l.getSortPrefix(id); isIncluded(id, prefix) {
 				visit(int(prefix>>24), keyID(prefix>>8)<<keyIDBits|id)
 			}
 		}
-		for owner := range account(l.countBalances()) {
+		for owner := range account(balanceCount) {
 			visitID(makeBalanceID(owner))
 		}
 		var ids []keyID

@@ -77,7 +77,7 @@ func TestRunsWithOneSeedShareTransfersButNoKeys(t *testing.T) {
 func TestKeysAreSortedAndCoverEveryRange(t *testing.T) {
 	const rangeCount = 2000
 	l := newTestLedger(0)
-	keys := l.makeKeys(l.listKeysInOrder(20_000, includeEveryKey))
+	keys := l.makeKeys(l.listKeysInOrder(l.countBalances(), 20_000, includeEveryKey))
 	if !slices.IsSortedFunc(keys, func(a, b []byte) int { return bytes.Compare(a[:3], b[:3]) }) {
 		t.Error("keys are not sorted by their first 3 bytes")
 	}

@@ -19,7 +19,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 		NodeCount: first.NodeCount, RangeCount: first.RangeCount, GroupCount: first.GroupCount,
 	}
 	merged.Endpoints, merged.Zone, merged.IncludeHistograms, merged.NodeFigures = nil, "", true, false
-	merged.Rate, merged.ClientCount, merged.AccountCount, merged.FeeAccountCount = 0, 0, 0, 0
+	merged.Rate, merged.ClientCount, merged.AccountCount, merged.FeeAccountCount, merged.PreloadBytes = 0, 0, 0, 0, 0
 	latencies := newRecorder(0)
 	for index, report := range reports {
 		if !report.StartTime.Equal(first.StartTime) || report.WarmupSeconds != first.WarmupSeconds || report.DurationSeconds != first.DurationSeconds {
@@ -32,6 +32,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 	}
 	if merged.CommittedPerSecond > 0 {
 		merged.CPUMicrosecondsPerTransfer = merged.NodeCPUCores * 1e6 / merged.CommittedPerSecond
+		merged.DiskReadsPerTransfer = merged.DiskReadsPerSecond / merged.CommittedPerSecond
 		merged.GeneratorCPUMicrosecondsPerTransfer /= merged.CommittedPerSecond
 	}
 	return merged, merged.addLatencies(latencies)
@@ -49,6 +50,7 @@ func (r *Report) addTotals(other *Report) {
 	r.ClientCount += other.ClientCount
 	r.AccountCount += other.AccountCount
 	r.FeeAccountCount += other.FeeAccountCount
+	r.PreloadBytes += other.PreloadBytes
 	r.OfferedPerSecond += other.OfferedPerSecond
 	r.CommittedPerSecond += other.CommittedPerSecond
 	r.GeneratorCPUMicrosecondsPerTransfer += other.GeneratorCPUMicrosecondsPerTransfer * other.CommittedPerSecond
@@ -67,6 +69,7 @@ func (r *Report) addTotals(other *Report) {
 
 	r.MeasuredSeconds = max(r.MeasuredSeconds, other.MeasuredSeconds)
 	r.AccountCreationSeconds = max(r.AccountCreationSeconds, other.AccountCreationSeconds)
+	r.PreloadSeconds = max(r.PreloadSeconds, other.PreloadSeconds)
 	r.CheckSeconds = max(r.CheckSeconds, other.CheckSeconds)
 	r.GeneratorLagP50MS = max(r.GeneratorLagP50MS, other.GeneratorLagP50MS)
 	r.GeneratorLagP99MS = max(r.GeneratorLagP99MS, other.GeneratorLagP99MS)

@@ -51,33 +51,50 @@ func (s *randomStream) appendBytes(buffer []byte, byteCount int) []byte {
 	return buffer[:end]
 }
 
-// zipfDistribution holds the cumulative probability of each rank. The standard
-// library's generator does not support exponents up to 1.
+// zipfDistribution holds the cumulative probability of each of the first exactRankCount ranks, and
+// then of each bucket of ranksPerBucket. The standard library's generator does not support exponents up to 1.
 type zipfDistribution struct {
+	rankCount  int
 	cumulative []float64
-	// guide[i] is the rank of the fraction i/guideCount. It saves most cache misses of a search.
+	// guide[i] is the index in cumulative of the fraction i/guideCount. It saves most cache misses of a search.
 	guide []uint32
 }
 
 // guideCount is a power of two, so that multiplying a fraction by it is exact.
 const guideCount = 1 << 16
 
-func newZipfDistribution(rankCount int, exponent float64) zipfDistribution {
-	cumulative := make([]float64, rankCount)
-	total := 0.0
-	for rank := range cumulative {
-		total += math.Pow(float64(rank+1), -exponent)
-		cumulative[rank] = total
+// The ranks of a bucket are drawn uniformly. Their true probabilities differ by at most 0.1% times the exponent.
+const (
+	exactRankCount = 1 << 20
+	ranksPerBucket = 1 << 10
+)
+
+// getBucket returns the ranks of an element of cumulative.
+func getBucket(index, totalRankCount int) (firstRank, rankCount int) {
+	if index < exactRankCount {
+		return index, 1
 	}
-	for rank := range cumulative {
-		cumulative[rank] /= total
+	firstRank = exactRankCount + (index-exactRankCount)*ranksPerBucket
+	return firstRank, min(ranksPerBucket, totalRankCount-firstRank)
+}
+
+func newZipfDistribution(rankCount int, exponent float64) zipfDistribution {
+	cumulative := make([]float64, min(rankCount, exactRankCount)+(max(rankCount-exactRankCount, 0)+ranksPerBucket-1)/ranksPerBucket)
+	total := 0.0
+	for index := range cumulative {
+		firstRank, bucketRankCount := getBucket(index, rankCount)
+		total += float64(bucketRankCount) * math.Pow(float64(firstRank)+float64(bucketRankCount+1)/2, -exponent)
+		cumulative[index] = total
+	}
+	for index := range cumulative {
+		cumulative[index] /= total
 	}
 	guide := make([]uint32, guideCount+1)
 	for index := range guide {
 		rank, _ := slices.BinarySearch(cumulative, float64(index)/guideCount)
 		guide[index] = uint32(rank)
 	}
-	return zipfDistribution{cumulative, guide}
+	return zipfDistribution{rankCount, cumulative, guide}
 }
 
 // sampleRank returns a rank from 0, which is the most probable.
@@ -85,5 +102,9 @@ func (z zipfDistribution) sampleRank(stream *randomStream) int {
 	fraction := stream.sampleFraction()
 	bounds := z.guide[int(fraction*guideCount):]
 	offset, _ := slices.BinarySearch(z.cumulative[bounds[0]:bounds[1]], fraction)
-	return int(bounds[0]) + offset
+	firstRank, bucketRankCount := getBucket(int(bounds[0])+offset, z.rankCount)
+	if bucketRankCount == 1 {
+		return firstRank
+	}
+	return firstRank + stream.sampleInteger(bucketRankCount)
 }

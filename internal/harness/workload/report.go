@@ -65,12 +65,14 @@ type Report struct {
 	NodeMeasurements
 	PeakGeneratorMemoryBytes            uint64  `json:"peak_generator_memory_bytes"`
 	CPUMicrosecondsPerTransfer          float64 `json:"cpu_microseconds_per_transfer"`
+	DiskReadsPerTransfer                float64 `json:"disk_reads_per_transfer"`
 	GeneratorCPUMicrosecondsPerTransfer float64 `json:"generator_cpu_microseconds_per_transfer"`
 	GeneratorLagP50MS                   float64 `json:"generator_lag_p50_ms"`
 	GeneratorLagP99MS                   float64 `json:"generator_lag_p99_ms"`
 
 	MeasuredSeconds        float64 `json:"measured_seconds"`
 	AccountCreationSeconds float64 `json:"account_creation_seconds"`
+	PreloadSeconds         float64 `json:"preload_seconds"`
 	CheckSeconds           float64 `json:"check_seconds"`
 	CheckedTransferCount   int     `json:"checked_transfer_count"`
 	CheckedKeyCount        int     `json:"checked_key_count"`
@@ -86,6 +88,8 @@ type NodeMeasurements struct {
 	UnresolvedLockCount  uint64  `json:"unresolved_lock_count"`
 	NodeCPUCores         float64 `json:"node_cpu_cores"`
 	PeakNodeMemoryBytes  uint64  `json:"peak_node_memory_bytes"`
+	StoredBytesPerNode   uint64  `json:"stored_bytes_per_node"`
+	DiskReadsPerSecond   float64 `json:"disk_reads_per_second"`
 	StoreMeasurements
 	EventCounts map[string]uint64 `json:"event_counts"`
 }
@@ -153,9 +157,12 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 
 	r.NodeCPUCores = usage.nodes.CPUTime.Seconds() / r.MeasuredSeconds
 	r.StoreMeasurements = usage.nodes.summarizeStores()
+	r.StoredBytesPerNode = usage.nodes.getMeanStoredBytes()
+	r.DiskReadsPerSecond = float64(usage.nodes.tableReadCount) / r.MeasuredSeconds
 	r.PeakNodeMemoryBytes, r.EventCounts = usage.nodes.PeakMemoryBytes, usage.nodes.EventCounts
 	if divisor := float64(usage.acknowledgedCount) * float64(time.Microsecond); divisor > 0 {
 		r.CPUMicrosecondsPerTransfer = float64(usage.nodes.CPUTime) / divisor
+		r.DiskReadsPerTransfer = r.DiskReadsPerSecond / r.CommittedPerSecond
 		r.GeneratorCPUMicrosecondsPerTransfer = float64(usage.generatorCPUTime) / divisor
 	}
 

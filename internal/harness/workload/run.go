@@ -37,11 +37,13 @@ type run struct {
 	addresses, measuredAddresses []string
 	clients                      *clientSet
 	ledger                       *ledger
-	balanceIDs                   []keyID
-	responses                    responseLog
-	ambiguous                    ambiguousQueue
-	checker                      *checker
-	violations                   violationLog
+	history                      ledgerHistory
+	// balanceIDs is nil without Config.Audit.
+	balanceIDs []keyID
+	responses  responseLog
+	ambiguous  ambiguousQueue
+	checker    *checker
+	violations violationLog
 	// acknowledged holds a recently acknowledged commit timestamp of each account.
 	acknowledged []atomic.Uint64
 }
@@ -66,7 +68,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	defer r.clients.closeClients()
 	defer context.AfterFunc(ctx, r.clients.closeClients)()
 	r.ledger = newLedger(&config)
-	r.balanceIDs = r.ledger.listKeysInOrder(0, includeEveryKey)
 	if config.Rate == 0 && config.ClientCount == 0 {
 		config.ClientCount = r.chooseClientCount(cluster)
 	}
@@ -77,6 +78,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	report.AccountCreationSeconds = time.Since(stageStart).Seconds()
+
+	stageStart = time.Now()
+	if err := r.preloadHistory(ctx); err != nil {
+		return nil, err
+	}
+	report.PreloadSeconds = time.Since(stageStart).Seconds()
 
 	defer r.prepareMemory()()
 	roundTrip, err := r.measureIdleConsensus(ctx)

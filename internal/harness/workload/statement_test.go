@@ -76,7 +76,7 @@ func TestRecentEntriesKeepHighestTransferNumbers(t *testing.T) {
 func TestSortPrefixesAndSpansFollowKeyOrder(t *testing.T) {
 	for _, layout := range keyLayouts {
 		l := newTestLedger(0, withLayout(layout), (*Config).EnableMixedRequests)
-		ids := l.listKeysInOrder(2000, includeEveryKey)
+		ids := l.listKeysInOrder(l.countBalances(), 2000, includeEveryKey)
 		slices.SortFunc(ids, func(left, right keyID) int { return bytes.Compare(l.makeKey(left), l.makeKey(right)) })
 		if !slices.IsSortedFunc(ids, func(left, right keyID) int { return cmp.Compare(l.getSortPrefix(left), l.getSortPrefix(right)) }) {
 			t.Errorf("layout=%s: sort prefixes are not in key order", layout)

@@ -18,8 +18,9 @@ type StoreMeasurements struct {
 
 // storeMeter accumulates the stores' counters across restarts. The zero value is ready for use.
 type storeMeter struct {
-	nodes      map[int]*storeTotals
-	maxBacklog float64
+	nodes          map[int]*storeTotals
+	maxBacklog     float64
+	tableReadCount uint64
 }
 
 type storeTotals struct {
@@ -39,13 +40,26 @@ func (m *storeMeter) addStoreStatus(index int, status *parakvv1.StoreStatus) {
 	}
 	totals := m.nodes[index]
 	previous := totals.previous
-	if status.FlushedBytes < previous.FlushedBytes || status.CompactedBytes < previous.CompactedBytes || status.WriteStallCount < previous.WriteStallCount {
+	if status.FlushedBytes < previous.FlushedBytes || status.CompactedBytes < previous.CompactedBytes || status.WriteStallCount < previous.WriteStallCount ||
+		status.TableReadCount < previous.TableReadCount {
 		previous = nil // The node has restarted.
 	}
 	totals.flushedBytes += status.FlushedBytes - previous.GetFlushedBytes()
 	totals.compactedBytes += status.CompactedBytes - previous.GetCompactedBytes()
 	totals.writeStallCount += status.WriteStallCount - previous.GetWriteStallCount()
+	m.tableReadCount += status.TableReadCount - previous.GetTableReadCount()
 	totals.previous, m.maxBacklog = status, max(m.maxBacklog, status.Backlog)
+}
+
+// getMeanStoredBytes returns the size of a node's tables at its latest sample.
+func (m *storeMeter) getMeanStoredBytes() uint64 {
+	var storedBytes uint64
+	for _, node := range m.nodes {
+		for _, levelBytes := range node.previous.LevelBytes {
+			storedBytes += levelBytes
+		}
+	}
+	return storedBytes / uint64(max(len(m.nodes), 1))
 }
 
 func (m *storeMeter) summarizeStores() StoreMeasurements {

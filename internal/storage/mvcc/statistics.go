@@ -27,6 +27,8 @@ type Statistics struct {
 	// tables, and FilterFalsePositiveCount those for which it failed to.
 	FilterNegativeCount, FilterFalsePositiveCount uint64
 	KeyFilterBytes                                uint64
+	// TableReadCount is the reads of tables that reached the file system.
+	TableReadCount uint64
 }
 
 // storeCounters are the cumulative fields of Statistics.
@@ -48,6 +50,7 @@ func (s *Store) GetStatistics() Statistics {
 		FlushedBytes: counters.flushedBytes.Load(), CompactedBytes: counters.mergedBytes.Load(), GarbageBytes: counters.garbageBytes.Load(),
 		WriteStallCount: counters.writeStallCount.Load(), WriteStallDuration: time.Duration(counters.writeStallNanoseconds.Load()),
 		FilterNegativeCount: counters.filterNegativeCount.Load(), FilterFalsePositiveCount: counters.filterFalsePositiveCount.Load(),
+		TableReadCount: s.fs.CountTableReads(),
 	}
 	for index := range partitionCount {
 		statistics.CompactionDebtBytes += uint64(s.getMergeDebt(layout, index))

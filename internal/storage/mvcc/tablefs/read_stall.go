@@ -12,7 +12,8 @@ import (
 // generation, and a measurement starts a new generation once the previous one has no read left.
 type readStallFS struct {
 	vfs.FS
-	generation atomic.Uint32
+	totalReadCount atomic.Uint64
+	generation     atomic.Uint32
 	// readCounts is indexed by the lowest bit of the generation.
 	readCounts          [2]atomic.Int32
 	generationStartedAt time.Duration
@@ -44,9 +45,13 @@ type readStallFile struct {
 }
 
 func (f readStallFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fs.totalReadCount.Add(1)
 	defer f.fs.countRead().Add(-1)
 	return f.File.ReadAt(buffer, offset)
 }
+
+// CountTableReads returns the number of reads of tables so far.
+func (fs *FS) CountTableReads() uint64 { return fs.reads.totalReadCount.Load() }
 
 // MeasureReadStall returns the age of the oldest unfinished read of a table, or less. One goroutine calls it periodically.
 func (fs *FS) MeasureReadStall(now time.Duration) time.Duration {
