@@ -65,15 +65,19 @@ func (s *Store) estimateGarbage(layout *tableLayout, plan *collectionPlan) (garb
 	if err := s.loadSummaries(layout); err != nil {
 		return garbageEstimate{}, err
 	}
-	estimate := s.estimateGarbageFrom(upperTier, layout, plan)
+	clearedBytes, err := s.estimateClearedBytes(layout)
+	if err != nil {
+		return garbageEstimate{}, err
+	}
+	estimate := s.estimateGarbageFrom(upperTier, layout, plan, clearedBytes)
 	if estimate.denseBytes == 0 && layout.movesRows(upperPartition) && s.getMergeDebt(layout, upperPartition) > 0 {
-		estimate = s.estimateGarbageFrom(lowerTier, layout, plan)
+		estimate = s.estimateGarbageFrom(lowerTier, layout, plan, clearedBytes)
 	}
 	return estimate, nil
 }
 
 // estimateGarbageFrom assumes that the rows of an interval have equal sizes.
-func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *collectionPlan) garbageEstimate {
+func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *collectionPlan, clearedBytes []float64) garbageEstimate {
 	estimate := garbageEstimate{firstTier: firstTier}
 	var horizon hlc.Timestamp
 	if plan != nil {
@@ -90,15 +94,15 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *c
 			intervals[index].rowCount += share * float64(summary.rowCount)
 			if table.tier >= firstTier {
 				intervals[index].garbageRowCount += share * dueRowCount
-				intervals[index].garbageBytes += share*float64(summary.garbage.clearedBytes) + unusedShare
+				intervals[index].garbageBytes += unusedShare
 			}
 		}
 	}
 	highestFraction, versions := 0.0, layout.partitions[lowerPartition]
 	for index := versions.start; index < versions.end; index++ {
-		interval, tiers := intervals[index], layout.intervals[index].tiers
-		if byteCount := tiers[upperTier].byteCount + tiers[lowerTier].byteCount; byteCount > 0 {
-			fraction := min(interval.garbageRowCount/max(interval.rowCount, 1)+interval.garbageBytes/byteCount, 1)
+		interval := intervals[index]
+		if byteCount := layout.intervals[index].countBytes(); byteCount > 0 {
+			fraction := min(interval.garbageRowCount/max(interval.rowCount, 1)+(interval.garbageBytes+clearedBytes[index])/byteCount, 1)
 			if estimate.byteCount += fraction * byteCount; fraction >= denseGarbageFraction {
 				estimate.denseBytes += byteCount
 			}

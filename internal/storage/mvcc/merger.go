@@ -32,6 +32,8 @@ type merger struct {
 	pacer       bytePacer
 	// summaries has those of the live tables by file name.
 	summaries map[string]tableSummary
+	// clearedSpanBytes caches the sizes that estimateClearedBytes has read.
+	clearedSpanBytes map[clearedSpan]uint64
 	// durableHorizons is the value of mergedHorizonsKey.
 	durableHorizons Horizons
 }

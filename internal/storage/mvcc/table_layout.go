@@ -63,6 +63,10 @@ type keyInterval struct {
 	tiers [tierCount]tableStack
 }
 
+func (i keyInterval) countBytes() float64 {
+	return i.tiers[upperTier].byteCount + i.tiers[lowerTier].byteCount
+}
+
 // tableStack is the tables of one tier that overlap an interval.
 type tableStack struct {
 	depth int
@@ -185,10 +189,15 @@ func (l *tableLayout) measurePartition(p partition) partitionLayout {
 	return result
 }
 
+// findIntervals returns the indexes of the intervals that overlap keys.
+func (l *tableLayout) findIntervals(keys rowcodec.Bounds) (start, end int) {
+	return max(l.findInterval(keyBoundary{key: keys.Lower, isAfter: true})-1, 0), l.findInterval(keyBoundary{key: keys.Upper})
+}
+
 // hasTables reports whether a table of source overlaps keys.
 func (l *tableLayout) hasTables(source tier, keys rowcodec.Bounds) bool {
-	start, end := l.findInterval(keyBoundary{key: keys.Lower, isAfter: true}), l.findInterval(keyBoundary{key: keys.Upper})
-	return slices.ContainsFunc(l.intervals[max(start-1, 0):end], func(interval keyInterval) bool { return interval.tiers[source].depth > 0 })
+	start, end := l.findIntervals(keys)
+	return slices.ContainsFunc(l.intervals[start:end], func(interval keyInterval) bool { return interval.tiers[source].depth > 0 })
 }
 
 // findGapBefore returns the lowest index from which source has tables up to index.

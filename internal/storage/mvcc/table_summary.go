@@ -63,6 +63,8 @@ type tableSummary struct {
 	rowBytes uint64
 	// isPlain is set if the file has one value for each key, in place, and no tombstone.
 	isPlain bool
+	// rangeDeletions are those that hide garbage.clearedBytes.
+	rangeDeletions []rowcodec.Bounds
 }
 
 // estimateCompressionRatio returns the bytes of keys and values per stored byte in the tables of
@@ -89,6 +91,9 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 			summary.garbage.addRows(cmp.Or(2*properties.NumDeletions, 1), 1, 1)
 		} else if err := codec.Decode([]byte(encoded[1:]), &summary.garbage); err != nil {
 			return fmt.Errorf("%w: property=%s: %w", ErrCorrupt, garbagePropertyName, err)
+		}
+		if err == nil && summary.garbage.clearedBytes > 0 {
+			summary.rangeDeletions, err = tablefs.ReadRangeDeletions(reader)
 		}
 		return err
 	})

@@ -94,6 +94,21 @@ func NewTableReader(table vfs.File) (*sstable.Reader, error) {
 	return nil, errors.Join(err, table.Close())
 }
 
+// ReadRangeDeletions returns the stored keys of a table's range deletions, which are disjoint and ascending.
+func ReadRangeDeletions(reader *sstable.Reader) (deletions []rowcodec.Bounds, err error) {
+	iterator, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if iterator == nil || err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	span, err := iterator.First()
+	for span != nil {
+		deletions = append(deletions, rowcodec.Bounds{Lower: bytes.Clone(span.Start), Upper: bytes.Clone(span.End)})
+		span, err = iterator.Next()
+	}
+	return deletions, err
+}
+
 // borrowedFile leaves closing to the file's owner.
 type borrowedFile struct{ vfs.File }
 
