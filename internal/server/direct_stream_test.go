@@ -172,10 +172,11 @@ func TestEndOfADirectStreamRollsBackItsOpenTransaction(t *testing.T) {
 }
 
 func TestDirectStreamIsNotReadWhileItsClientDoesNotRead(t *testing.T) {
-	node, key := connectSharedNode(t), newKeyFactory()
+	cluster := startDedicatedCluster(t)
+	node, key := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
 	value := strings.Repeat("v", parakvv1.MaxValueBytes)
 	node.commitPuts(makePut(key("a"), value))
-	stream := openDirectStream(t, sharedCluster.Endpoints[0])
+	stream := openDirectStream(t, cluster.Endpoints[0])
 	// Each request precedes a probe. The probes stop committing once the node pauses the stream.
 	const maxRequestCount = 100
 	requestCount := 0

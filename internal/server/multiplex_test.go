@@ -97,20 +97,15 @@ func TestMultiplexRespondsToEveryRequestAfterAHalfClose(t *testing.T) {
 // The client has gRPC's default limit of 4 MiB per frame, and reads nothing
 // until the responses are far above the limit of the stream.
 func TestMultiplexShedsReadsThatTheClientDoesNotReceive(t *testing.T) {
-	waitUntil(t, func() error { return checkShedResponses(t) })
-}
-
-// checkShedResponses returns an error if the leaseholder fell behind. It then rejects reads or their re-sent
-// copies itself, or loses its lease, and the stream need not reach its limit.
-func checkShedResponses(t *testing.T) error {
-	node, key := connectSharedNode(t), newKeyFactory()
+	cluster := startDedicatedCluster(t)
+	node, key := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
 	node.commitPuts(makePut(key("a"), strings.Repeat("v", parakvv1.MaxValueBytes)))
 	var requests []*parakvv1.Request
 	for range 200 {
 		requests = append(requests, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{key("a")}}}})
 	}
 	countShedRequests := func() (count uint64) {
-		for _, endpoint := range sharedCluster.Endpoints {
+		for _, endpoint := range cluster.Endpoints {
 			observed := connectNode(t, endpoint)
 			count += observed.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized).EventCounts["request_shed"]
 			observed.connection.Close()
@@ -135,24 +130,17 @@ func checkShedResponses(t *testing.T) error {
 	})
 
 	var shedCount int
-	var leaseholderFailure *parakvv1.Error
 	for _, response := range receiveResponses(t, stream, len(requests)) {
 		failure := response.GetError()
-		if strings.Contains(failure.GetMessage(), "too many large reads") || strings.Contains(failure.GetMessage(), "no reachable majority") {
-			leaseholderFailure = failure
-		} else if failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED {
+		if failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_OVERLOADED && !strings.Contains(failure.Message, "too many large reads") {
 			shedCount++
 		} else if rows := response.GetGet().GetRows(); len(rows) != 1 || len(rows[0].Value) != parakvv1.MaxValueBytes {
-			t.Fatalf("request %d has error=%v, expected the value or OVERLOADED", response.RequestId, failure)
+			t.Fatalf("request %d has error=%v, expected the value or OVERLOADED from the stream", response.RequestId, failure)
 		}
 	}
-	if shedCount > len(requests)-128 {
+	if shedCount == 0 || shedCount > len(requests)-128 {
 		t.Fatalf("shed_count=%d of %d, expected only the reads above 128 MiB", shedCount, len(requests))
 	}
-	if shedCount == 0 || leaseholderFailure != nil {
-		return fmt.Errorf("shed_count=%d leaseholder_failure=%v, expected only the stream to reject reads", shedCount, leaseholderFailure)
-	}
-	return nil
 }
 
 func TestClosingMultiplexRollsBackOnlyItsOpenTransactions(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -32,10 +31,10 @@ var getIncompleteMessage = sync.OnceValue(func() []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{0}, parakvv1.MaxMessageBytes), make([]byte, parakvv1.MaxMessageBytes-1)...)
 })
 
-func makeIncompleteCall(t *testing.T, method string) *http.Request {
+func makeIncompleteCall(t *testing.T, endpoint, method string) *http.Request {
 	lastByte, lastByteWriter := io.Pipe()
 	t.Cleanup(func() { lastByteWriter.Close() })
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+sharedCluster.Endpoints[0]+method,
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+endpoint+method,
 		io.MultiReader(bytes.NewReader(getIncompleteMessage()), lastByte))
 	requireNoError(t, err)
 	request.Header.Set("Content-Type", "application/grpc")
@@ -47,10 +46,11 @@ func makeIncompleteCall(t *testing.T, method string) *http.Request {
 }
 
 func TestIncompleteMessagesAreBoundedAcrossConnections(t *testing.T) {
+	cluster := startDedicatedCluster(t)
 	// Each function returns another that sends the message, and returns once the node has closed the connection.
 	for name, connect := range map[string]func(t *testing.T) func(){
 		"direct": func(t *testing.T) func() {
-			socket := openDirectStream(t, sharedCluster.Endpoints[0]).socket
+			socket := openDirectStream(t, cluster.Endpoints[0]).socket
 			requireNoError(t, socket.SetDeadline(time.Time{}))
 			return func() {
 				_, _ = socket.Write(getIncompleteMessage()[1:])
@@ -60,7 +60,7 @@ func TestIncompleteMessagesAreBoundedAcrossConnections(t *testing.T) {
 		"gRPC": func(t *testing.T) func() {
 			transport := &http.Transport{Protocols: new(http.Protocols)}
 			transport.Protocols.SetUnencryptedHTTP2(true)
-			request := makeIncompleteCall(t, parakvv1.KeyValue_Multiplex_FullMethodName)
+			request := makeIncompleteCall(t, cluster.Endpoints[0], parakvv1.KeyValue_Multiplex_FullMethodName)
 			return func() {
 				if response, err := transport.RoundTrip(request); err == nil {
 					response.Body.Close()
@@ -86,15 +86,16 @@ func TestIncompleteMessagesAreBoundedAcrossConnections(t *testing.T) {
 					t.Fatalf("closed_count=%d of %d connections, expected %d", closedCount, connectionCount, excessCount)
 				}
 			}
-			connectSharedNode(t).commitPuts(makePut(newKeyFactory()("a"), "v"))
+			connectNode(t, cluster.Endpoints[0]).commitPuts(makePut(newKeyFactory()("a"), "v"))
 		})
 	}
 }
 
 func TestUnreadResponsesAreBoundedAcrossCalls(t *testing.T) {
-	node, key := connectSharedNode(t), newKeyFactory()
+	cluster := startDedicatedCluster(t)
+	node, key := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
 	node.commitPuts(makePut(key("a"), strings.Repeat("v", parakvv1.MaxValueBytes)), makePut(key("b"), "small"))
-	stalled, err := grpc.NewClient(sharedCluster.Endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	stalled, err := grpc.NewClient(cluster.Endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 	requireNoError(t, err)
 	defer stalled.Close()
 	request := &parakvv1.GetRequest{Keys: [][]byte{key("a")}}
@@ -117,7 +118,8 @@ func TestUnreadResponsesAreBoundedAcrossCalls(t *testing.T) {
 }
 
 func TestInputOfEndedCallsLeavesTheBufferBudget(t *testing.T) {
-	node, key := connectSharedNode(t), newKeyFactory()
+	cluster := startDedicatedCluster(t)
+	node, key := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
 	value := strings.Repeat("v", parakvv1.MaxValueBytes)
 	node.commitPuts(makePut(key("a"), value))
 	for range 8 {
@@ -133,13 +135,14 @@ func TestInputOfEndedCallsLeavesTheBufferBudget(t *testing.T) {
 }
 
 func TestConcurrentUploadsAreRefusedWithoutClosingTheirConnection(t *testing.T) {
+	cluster := startDedicatedCluster(t)
 	transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	const excessCount, uploadCount = 2, maxBufferedBytes/parakvv1.MaxMessageBytes + 2
 	results := make(chan error, uploadCount)
 	for index := range uploadCount {
 		method := []string{parakvv1.KeyValue_CommitBatch_FullMethodName, parakvv1.KeyValue_Transact_FullMethodName}[index%2]
-		request := makeIncompleteCall(t, method)
+		request := makeIncompleteCall(t, cluster.Endpoints[0], method)
 		go func() {
 			response, err := transport.RoundTrip(request)
 			if err == nil {
@@ -156,26 +159,16 @@ func TestConcurrentUploadsAreRefusedWithoutClosingTheirConnection(t *testing.T) 
 }
 
 func TestStepsBehindALockWaitAbortOnlyTheExcessTransactions(t *testing.T) {
-	attemptCount := 0
-	waitUntil(t, func() error {
-		// A node can count as slow for minutes, so each attempt has another coordinator for the holder.
-		attemptCount++
-		return checkStepsBehindLockWait(t, sharedCluster.Endpoints[attemptCount%len(sharedCluster.Endpoints)])
-	})
-}
-
-// checkStepsBehindLockWait returns an error if a lock wait ended before the uploads reached their limit.
-// Recovery aborts the holder if its coordinator is slow or suspected.
-func checkStepsBehindLockWait(t *testing.T, holderEndpoint string) error {
+	cluster := startDedicatedCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
-	node, key := connectSharedNode(t), newKeyFactory()
+	node, key := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
 	value := strings.Repeat("v", parakvv1.MaxValueBytes)
 	node.commitPuts(makePut(key("large"), value))
-	waitForLocks(t, sharedCluster, false)
-	holder := openDirectStream(t, holderEndpoint)
+	waitForLocks(t, cluster, false)
+	holder := openDirectStream(t, cluster.Endpoints[1])
 	defer holder.socket.Close()
-	holder.openLockingTransaction(sharedCluster, key("a"))
+	holder.openLockingTransaction(cluster, key("a"))
 
 	const stepCount = 3
 	const streamCount = shedBufferedBytes/parakvv1.MaxValueBytes/stepCount + 1
@@ -193,12 +186,8 @@ func checkStepsBehindLockWait(t *testing.T, holderEndpoint string) error {
 	for status.Code(err) == codes.ResourceExhausted { // That call was refused before its first step.
 		err = <-failures
 	}
-	if reason := getFailure(err).GetReason(); err == nil || reason == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || reason == parakvv1.ErrorReason_ERROR_REASON_CONFLICT {
-		return errors.Join(errors.New("a lock wait ended before the node aborted a transaction for max_upload_bytes"), err)
-	}
 	if requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_OVERLOADED); !strings.Contains(err.Error(), "max_upload_bytes") {
 		t.Fatalf("error=%v, expected one that names max_upload_bytes", err)
 	}
 	node.requireValue(key("large"), value)
-	return nil
 }

@@ -21,20 +21,10 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-// findFastEndpoint avoids a slow node, to which the client opens no second connection. A node can count as slow for minutes.
-func findFastEndpoint(t *testing.T) string {
-	index := slices.IndexFunc(sharedCluster.Endpoints, func(endpoint string) bool {
-		node := connectNode(t, endpoint)
-		defer node.connection.Close()
-		return node.countEvents("slowness_ended") == node.countEvents("slowness_detected")
-	})
-	return sharedCluster.Endpoints[max(index, 0)]
-}
-
 // startSlowUplink returns the address of a proxy that forwards at most 200 kB/s per connection to a shared node.
 func startSlowUplink(t *testing.T) (address string, forwardedBytes *atomic.Int64) {
 	forwardedBytes = new(atomic.Int64)
-	endpoint := findFastEndpoint(t)
+	endpoint := sharedCluster.Endpoints[0]
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -166,13 +156,14 @@ func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {
 }
 
 func TestUnaryUploadsAreBoundedAcrossConnections(t *testing.T) {
+	cluster := startDedicatedCluster(t)
 	const maxUploadBytes, connectionCount = 128 << 20, maxBufferedBytes/parakvv1.MaxMessageBytes + 2
 	results := make(chan error, connectionCount)
 	for range connectionCount {
 		transport := &http.Transport{Protocols: new(http.Protocols)}
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		t.Cleanup(transport.CloseIdleConnections)
-		request := makeIncompleteCall(t, parakvv1.KeyValue_CommitBatch_FullMethodName)
+		request := makeIncompleteCall(t, cluster.Endpoints[0], parakvv1.KeyValue_CommitBatch_FullMethodName)
 		go func() { results <- checkUploadRefusal(transport, request) }()
 	}
 	for range connectionCount - maxUploadBytes/parakvv1.MaxMessageBytes {
@@ -183,7 +174,7 @@ func TestUnaryUploadsAreBoundedAcrossConnections(t *testing.T) {
 			t.Fatalf("the incomplete calls that remain exceed max_upload_bytes=%d", maxUploadBytes)
 		}
 	}
-	connectSharedNode(t).commitPuts(makePut(newKeyFactory()("a"), "v"))
+	connectNode(t, cluster.Endpoints[0]).commitPuts(makePut(newKeyFactory()("a"), "v"))
 }
 
 func checkUploadRefusal(transport *http.Transport, request *http.Request) error {
