@@ -19,6 +19,11 @@ type testPackage struct {
 	linksServer bool
 }
 
+// isInDirectories reports whether the package is in or below any of directories.
+func (p testPackage) isInDirectories(directories []string) bool {
+	return slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(p.directory+"/", directory+"/") })
+}
+
 // listTestPackages returns the packages of a variant that match patterns.
 func listTestPackages(ctx context.Context, v variant, patterns []string) ([]testPackage, error) {
 	arguments := slices.Concat([]string{"list", "-test", "-json=ImportPath,Dir,Deps,Module"}, v.buildFlags, patterns)

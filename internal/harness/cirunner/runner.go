@@ -58,12 +58,16 @@ func (r *runner) runBuildPhase(ctx context.Context) [][]testPackage {
 		jobs.Go(func() { r.report.recordJob(path, r.runOnCores(r.cores, r.newScriptCommand(ctx, path))) })
 	}
 	packagesByVariant := make([][]testPackage, len(r.variants))
-	jobs.Go(func() {
-		// Variants share most dependencies, which concurrent go commands would each compile.
-		for index, v := range r.variants {
-			packagesByVariant[index] = r.compileVariant(ctx, v)
-		}
-	})
+	// Variants that differ only in tags share most dependencies, which concurrent go commands would each compile.
+	for _, hasRaceFlag := range []bool{false, true} {
+		jobs.Go(func() {
+			for index, v := range r.variants {
+				if slices.Contains(v.buildFlags, "-race") == hasRaceFlag {
+					packagesByVariant[index] = r.compileVariant(ctx, v)
+				}
+			}
+		})
+	}
 	jobs.Wait()
 	return packagesByVariant
 }
@@ -85,7 +89,7 @@ func (r *runner) runTestPhase(ctx context.Context, packagesByVariant [][]testPac
 	var jobs sync.WaitGroup
 	for _, path := range r.testScripts {
 		jobs.Go(func() {
-			r.report.recordJob(path, r.runOnLane(ctx, clusterLaneCoreCount, r.newScriptCommand(ctx, path)))
+			r.report.recordJob(path, r.runOnLane(ctx, wideLaneCoreCount, r.newScriptCommand(ctx, path)))
 		})
 	}
 	for index, v := range r.variants {
@@ -139,6 +143,8 @@ func (r *runner) runGoTest(ctx context.Context, v variant, packages []testPackag
 	patterns := r.packagePatterns
 	if v.directories != nil || v.excludedDirectories != nil {
 		patterns = formatPatterns(packages)
+		// Tests start in this order. The slow packages in server and storage would otherwise end last, beside idle cores.
+		slices.Reverse(patterns)
 	}
 	// The linker has no lane, so it gets the lowest priority. Shards are not its children, and keep theirs.
 	arguments := slices.Concat([]string{"-n", "19", "go", "test", "-timeout", "30m"}, v.buildFlags, patterns)

@@ -2,8 +2,6 @@ package main
 
 import (
 	"regexp"
-	"slices"
-	"strings"
 )
 
 // variant is one way to build and run the Go tests.
@@ -20,6 +18,8 @@ type variant struct {
 	testFlags, environment []string
 	// minLaneCoreCount raises the size of the variant's lanes.
 	minLaneCoreCount int
+	// minServerLaneCoreCount does so only for the packages that link the server.
+	minServerLaneCoreCount int
 }
 
 var allVariants = []variant{
@@ -54,6 +54,8 @@ var allVariants = []variant{
 		// By default, the detector maps new shadow memory for each allocation above 64 KiB. Its page faults then interrupt
 		// all cores, which stalls a test's nodes for seconds in a virtual machine on a busy host.
 		environment: []string{"GORACE=clear_shadow_mmap_threshold=1073741824 no_huge_pages_for_shadow=0"},
+		// Instrumented nodes need more CPU time within the same timeouts.
+		minServerLaneCoreCount: 3,
 	},
 	{
 		name:        "browser",
@@ -66,16 +68,15 @@ var allVariants = []variant{
 const (
 	// defaultLaneCoreCount is the size of the smallest machine on which the tests must pass.
 	defaultLaneCoreCount = 2
-	// clusterLaneCoreCount leaves slack for tests that run several nodes in real time.
-	clusterLaneCoreCount = 4
+	// wideLaneCoreCount is for the scripts in .ci/tests, and for wideLaneDirectories.
+	wideLaneCoreCount = 4
 )
 
+// wideLaneDirectories have tests that lower their load or skip themselves on fewer cores.
+var wideLaneDirectories = []string{"internal/harness/endtoend", "internal/server/runtimeconfig"}
+
 func (v variant) includesPackage(p testPackage) bool {
-	containsPackage := func(directory string) bool { return strings.HasPrefix(p.directory+"/", directory+"/") }
-	if slices.ContainsFunc(v.excludedDirectories, containsPackage) {
-		return false
-	}
-	return v.directories == nil || slices.ContainsFunc(v.directories, containsPackage)
+	return !p.isInDirectories(v.excludedDirectories) && (v.directories == nil || p.isInDirectories(v.directories))
 }
 
 func (v variant) includesTest(name string) bool {
@@ -86,8 +87,12 @@ func (v variant) includesTest(name string) bool {
 }
 
 func (v variant) getLaneCoreCount(p testPackage) int {
+	coreCount := max(defaultLaneCoreCount, v.minLaneCoreCount)
 	if p.linksServer {
-		return max(v.minLaneCoreCount, clusterLaneCoreCount)
+		coreCount = max(coreCount, v.minServerLaneCoreCount)
 	}
-	return max(v.minLaneCoreCount, defaultLaneCoreCount)
+	if p.isInDirectories(wideLaneDirectories) {
+		coreCount = max(coreCount, wideLaneCoreCount)
+	}
+	return coreCount
 }
