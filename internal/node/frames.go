@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -117,6 +118,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay), RoundQueueing: uint64(r.pacing.GetReportedQueueing()),
 		DirectoryVersion: d.Version, RestoreState: d.Maintenance.GetRestoreState(),
 		HistoryID: d.GetHistoryID(d.Version), AbandonedNodeCount: n.abandonedNodeCount.Load(),
+		BatchAt: tracing.MakeInstant(r.now), SentAt: tracing.MakeInstant(n.environment.ReadMonotonic()),
 	}
 	header.Code(&frame.Codec)
 	r.pacing.ObserveFrame(frame.sentAt)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -26,6 +27,7 @@ type inbox struct {
 type envelopeSource struct {
 	node       kv.NodeID
 	start, end int
+	delivery   tracing.Delivery
 	// The other fields are from the header of the frame.
 	queueDelay, roundQueueing time.Duration
 	clock                     hlc.Timestamp
@@ -46,7 +48,7 @@ func resetBuffer(buffer []byte) []byte {
 }
 
 // postEnvelopes queues a copy of encoded. Any goroutine may call it.
-func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded []byte) {
+func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, delivery tracing.Delivery, encoded []byte) {
 	l.mutex.Lock()
 	// A shard must get no message of a peer's previous run after one of its next run, so
 	// the check needs the mutex. The control loop tells the sender that it is superseded or abandoned.
@@ -54,7 +56,7 @@ func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded [
 		l.mutex.Unlock()
 		return
 	}
-	source := envelopeSource{node: from, start: len(l.inbox.envelopes), end: len(l.inbox.envelopes) + len(encoded)}
+	source := envelopeSource{node: from, delivery: delivery, start: len(l.inbox.envelopes), end: len(l.inbox.envelopes) + len(encoded)}
 	if header != nil {
 		source.queueDelay, source.roundQueueing, source.clock = time.Duration(header.QueueDelay), time.Duration(header.RoundQueueing), header.Clock
 		l.inbox.peerInterval = max(l.inbox.peerInterval, time.Duration(header.BatchInterval))

@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -63,6 +64,8 @@ type loop struct {
 	hasHandledBatch bool
 
 	appendedPosition, confirmedPosition atomic.Uint64
+	// syncedAt is the monotonic time of the latest sync that this loop has waited for.
+	syncedAt atomic.Int64
 }
 
 func newLoop(n *Node, index int, handler eventHandler) *loop {
@@ -126,12 +129,14 @@ func (l *loop) handleEvents(now time.Duration) {
 	previous, durable := l.context.Directory, l.node.durablePosition.Load()
 	l.context.Directory = l.node.GetDirectory()
 	l.confirmedPosition.Store(durable)
+	l.context.SyncedAt = tracing.MakeInstant(time.Duration(l.syncedAt.Load()))
 	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
 	l.eventHandler.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
 		l.context.Pacing.ObservePeerQueueing(now, source.node, source.roundQueueing)
 		l.hasHandledResponse, l.hasHandledBatch = false, false
-		if l.handleEnvelopes(source.node, batch.envelopes[source.start:source.end]); l.hasHandledResponse && l != l.node.control.loop {
+		l.handleEnvelopes(source.node, source.delivery, batch.envelopes[source.start:source.end])
+		if l.hasHandledResponse && l != l.node.control.loop {
 			l.node.shards[l.context.LoopIndex].observeQueueDelay(source.node, source.queueDelay)
 		}
 		if l.hasHandledBatch && source.node != l.node.id {
@@ -171,13 +176,15 @@ func (l *loop) finishBatch() time.Duration {
 func (l *loop) handleLocalMessages() {
 	for len(l.localMessages.Buffer()) > 0 {
 		l.localMessages, l.spareLocalMessages = l.spareLocalMessages, l.localMessages
-		l.handleEnvelopes(l.node.id, l.spareLocalMessages.Buffer())
+		l.handleEnvelopes(l.node.id, tracing.MakeLocalDelivery(l.context.Now, l.context.Now), l.spareLocalMessages.Buffer())
 		l.spareLocalMessages.Reset(resetBuffer(l.spareLocalMessages.Buffer()))
 	}
 }
 
 // handleEnvelopes takes encoded envelopes whose addresses are valid.
-func (l *loop) handleEnvelopes(from kv.NodeID, encoded []byte) {
+func (l *loop) handleEnvelopes(from kv.NodeID, delivery tracing.Delivery, encoded []byte) {
+	delivery.HandledAt = l.context.GetBatchInstant()
+	l.context.Delivery = delivery
 	for envelope := &l.incoming; len(encoded) > 0; {
 		kind, body, byteCount, err := envelope.DecodeAddress(encoded)
 		if err != nil {
@@ -194,6 +201,7 @@ func (l *loop) handleEnvelopes(from kv.NodeID, encoded []byte) {
 		invariants.PoisonBytes(encoded[:byteCount])
 		encoded = encoded[byteCount:]
 	}
+	l.context.Delivery = tracing.Delivery{}
 }
 
 func (l *loop) dispatch(envelope *wire.Envelope) {
@@ -231,7 +239,8 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 
 func (l *loop) sendToOtherLoops() {
 	if encoded := l.otherLoopMessages.Buffer(); len(encoded) > 0 {
-		if err := l.node.distributeEnvelopes(l.node.id, nil, encoded); err != nil {
+		delivery := tracing.MakeLocalDelivery(l.context.Now, l.context.ReadMonotonic())
+		if err := l.node.distributeEnvelopes(l.node.id, nil, delivery, encoded); err != nil {
 			panic(fmt.Errorf("envelope for another loop: %w", err))
 		}
 		l.otherLoopMessages.Reset(resetBuffer(encoded))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -18,7 +19,7 @@ func (n *Node) receiveDivergentFrame(from kv.NodeID, header wire.FrameHeader, en
 		case kind == wire.KindHeartbeat:
 			n.control.post(func() { n.control.placer.RejectLostHistory(from, header.DirectoryVersion, header.HistoryID) })
 		case kind == wire.KindDirectoryOffer:
-			n.control.postEnvelopes(from, &header, encoded[:byteCount])
+			n.control.postEnvelopes(from, &header, tracing.Delivery{}, encoded[:byteCount])
 		}
 		encoded = encoded[byteCount:]
 	}

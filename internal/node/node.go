@@ -108,9 +108,15 @@ func (n *Node) FinishLogSync(writeErr error) error {
 	if err != nil {
 		return err
 	}
+	now := n.environment.ReadMonotonic()
+	for _, l := range n.loops {
+		if l.appendedPosition.Load() > n.durablePosition.Load() {
+			l.syncedAt.Store(int64(now))
+		}
+	}
 	if previous := n.durablePosition.Swap(uint64(position)); previous != uint64(position) {
 		n.config.Metrics.Count(metrics.LogSynced)
-		duration := n.environment.ReadMonotonic() - n.syncStartedAt
+		duration := now - n.syncStartedAt
 		n.config.Metrics.Observe(metrics.StageLogSync, duration)
 		n.lastSyncDuration.Store(int64(duration))
 		if previous != 0 {

@@ -2,15 +2,18 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // ReceiveFrame passes the messages of a frame to their loops. frame is valid only during the call.
-func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
+// unreadTime is how long ago the frame arrived. It affects only traces.
+func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte, unreadTime time.Duration) error {
 	if from == 0 || from > hlc.MaxNodeID {
 		return fmt.Errorf("frame from node_id=%d, which is out of range", from)
 	}
@@ -33,12 +36,13 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte) error {
 	if hasData && n.hasMissedRestoreChange(&header) {
 		return nil
 	}
-	return n.distributeEnvelopes(from, &header, encoded)
+	delivery := tracing.Delivery{BatchAt: header.BatchAt, SentAt: header.SentAt, ArrivedAt: tracing.MakeInstant(n.environment.ReadMonotonic() - unreadTime)}
+	return n.distributeEnvelopes(from, &header, delivery, encoded)
 }
 
 // distributeEnvelopes copies each run of envelopes for one loop to that loop. header is nil
 // for the node's own messages.
-func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, encoded []byte) error {
+func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, delivery tracing.Delivery, encoded []byte) error {
 	for len(encoded) > 0 {
 		var target *loop
 		runBytes := 0
@@ -57,7 +61,7 @@ func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, enc
 			target, runBytes = l, runBytes+byteCount
 		}
 		if target != nil {
-			target.postEnvelopes(from, header, encoded[:runBytes])
+			target.postEnvelopes(from, header, delivery, encoded[:runBytes])
 		}
 		encoded = encoded[runBytes:]
 	}

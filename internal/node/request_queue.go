@@ -84,6 +84,7 @@ func (q *requestQueue) observeSlowResponse(now time.Duration) (isLasting bool) {
 // admitRequest starts, queues or rejects a request that has arrived.
 func (s *shard) admitRequest(submission *Submission) {
 	q, request := &s.requests, submission.Request
+	submission.dequeuedAt = s.context.Now
 	if len(q.laterSteps) > 0 && request.GetStep() != nil {
 		if steps, isQueued := q.laterSteps[string(submission.transactionID)]; isQueued {
 			q.laterSteps[string(submission.transactionID)] = append(steps, submission)

@@ -35,6 +35,8 @@ type Submission struct {
 	isStarted, isWaiting, hasResponse bool
 	transactionID                     []byte
 	submittedAt, deadline             time.Duration
+	// dequeuedAt is the start of the batch of events that first saw the request.
+	dequeuedAt time.Duration
 }
 
 // AnyLoop is the preferredLoop that spreads requests over the loops.
@@ -133,6 +135,11 @@ func (s *Submission) Respond(response *parakvv1.Response) {
 	}
 	response.RequestId = s.Request.RequestId
 	s.Caller.Respond(response)
+}
+
+// GetArrivalTimes implements coordinator.TracedCaller. Only the node calls it.
+func (s *Submission) GetArrivalTimes() (submittedAt, dequeuedAt time.Duration) {
+	return s.submittedAt, s.dequeuedAt
 }
 
 // AdmitWait implements coordinator.WaitLimiter. Only the node calls it.

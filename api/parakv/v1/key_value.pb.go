@@ -1002,8 +1002,10 @@ type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For an interactive transaction without writes, the timestamp of its reads.
 	CommitTimestamp uint64 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Where the node spent the time since it received this request, indexed by TraceStage.
+	StageMicroseconds []uint32 `protobuf:"varint,15,rep,packed,name=stage_microseconds,json=stageMicroseconds,proto3" json:"stage_microseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1041,6 +1043,13 @@ func (x *CommitResponse) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *CommitResponse) GetStageMicroseconds() []uint32 {
+	if x != nil {
+		return x.StageMicroseconds
+	}
+	return nil
 }
 
 type GetRequest struct {
@@ -2759,9 +2768,10 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"operations\x18\x01 \x03(\v2\x14.parakv.v1.OperationR\n" +
 	"operations\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x127\n" +
-	"\aoptions\x18\x03 \x01(\v2\x1d.parakv.v1.TransactionOptionsR\aoptions\";\n" +
+	"\aoptions\x18\x03 \x01(\v2\x1d.parakv.v1.TransactionOptionsR\aoptions\"j\n" +
 	"\x0eCommitResponse\x12)\n" +
-	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\"f\n" +
+	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12-\n" +
+	"\x12stage_microseconds\x18\x0f \x03(\rR\x11stageMicroseconds\"f\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +

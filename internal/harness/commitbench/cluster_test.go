@@ -143,7 +143,7 @@ func (c *cluster) advanceTo(end time.Duration) {
 func (c *cluster) deliverFrames(queue *delayQueue[frame]) {
 	for queue.getDueTime() <= c.now {
 		received := queue.pop()
-		if err := c.hosts[received.to-1].node.ReceiveFrame(received.from, received.data); err != nil {
+		if err := c.hosts[received.to-1].node.ReceiveFrame(received.from, received.data, 0); err != nil {
 			c.t.Fatalf("node=%d rejected a frame from node=%d: %v", received.to, received.from, err)
 		}
 		invariants.PoisonBytes(received.data)

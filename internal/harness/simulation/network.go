@@ -122,12 +122,12 @@ func (n *Network) DeliverFrame(frame *Frame, delay time.Duration) {
 		if receiver == nil || receiver.process == nil {
 			return
 		}
-		p := receiver.process
+		p, arrivedAt := receiver.process, n.cluster.now
 		p.execute(func() {
 			n.cluster.tracer.writeFrame(frame, "received")
 			data := slices.Clone(frame.Data)
 			defer invariants.PoisonBytes(data)
-			if err := p.node.ReceiveFrame(frame.From, data); err != nil {
+			if err := p.node.ReceiveFrame(frame.From, data, n.cluster.now-arrivedAt); err != nil {
 				n.cluster.recordFailure("%v rejected a frame from node=%d: %w", receiver, frame.From, err)
 			}
 		})

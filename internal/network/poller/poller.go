@@ -64,6 +64,8 @@ type Poller struct {
 	onAlarm                        func()
 	// hasReceived is set by each socket event, and cleared by Run.
 	hasReceived bool
+	// checkedAt is the start of the latest check for events, and previousCheckAt that of the one before.
+	checkedAt, previousCheckAt time.Duration
 
 	// sockets is indexed by descriptor. mutex serializes its replacement.
 	mutex   sync.Mutex
@@ -167,6 +169,7 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			yieldedAt = now
 			renewTimeSlice()
 		}
+		p.previousCheckAt, p.checkedAt = p.checkedAt, now
 		isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy || now < hasTrafficUntil)
 		if period := p.options.getPollPeriod(load.isBusy, isDedicated); period > 0 {
 			if !p.isWoken.Load() {
@@ -181,6 +184,9 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 		}
 		parkAt := max(activeAt+parkDelay, hasTrafficUntil)
 		mayPark := now >= parkAt
+		if mayPark {
+			p.previousCheckAt = never
+		}
 		p.isSleeping.Store(true)
 		deadline := min(iterationAt, time.Duration(p.alarmAt.Load()))
 		if p.isWoken.Load() || p.isStopped.Load() {
@@ -201,6 +207,10 @@ func (p *Poller) handleSocketEvents(descriptor int, events eventMask) {
 		sockets[descriptor].handleEvents(events)
 	}
 }
+
+// GetUnreadSince returns the earliest time at which the bytes that a Stream is consuming can have
+// arrived. An idle Poller reads them at once, so the result is then in the future. Only a Stream may call it.
+func (p *Poller) GetUnreadSince() time.Duration { return p.previousCheckAt }
 
 // Stop makes Run return.
 func (p *Poller) Stop() {

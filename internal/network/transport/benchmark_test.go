@@ -39,7 +39,7 @@ func measurePacedFrames(b *testing.B, peerCount, burstFrames int, interval, dela
 	origin, overshoots := time.Now(), make([]time.Duration, b.N)
 	var receivedCount atomic.Int64
 	connected, finished := make(chan struct{}), make(chan struct{})
-	receive := func(_ kv.NodeID, frame []byte) error {
+	receive := func(_ kv.NodeID, frame []byte, _ time.Duration) error {
 		if len(frame) == 0 {
 			connected <- struct{}{}
 			return nil

@@ -26,10 +26,8 @@ const (
 )
 
 func encodeTiming(delay time.Duration) (timing [timingBytes]byte) {
-	if delay > 0 {
-		binary.LittleEndian.PutUint64(timing[:], uint64(poller.ReadClock()))
-		binary.LittleEndian.PutUint64(timing[8:], uint64(delay))
-	}
+	binary.LittleEndian.PutUint64(timing[:], uint64(poller.ReadClock()))
+	binary.LittleEndian.PutUint64(timing[8:], uint64(delay))
 	return timing
 }
 
@@ -39,7 +37,7 @@ func encodeTiming(delay time.Duration) (timing [timingBytes]byte) {
 type receiver struct {
 	line    *delayLine
 	from    kv.NodeID
-	receive func(from kv.NodeID, frame []byte) error
+	receive func(from kv.NodeID, frame []byte, unreadTime time.Duration) error
 	// fail ends the connection.
 	fail func(error)
 
@@ -61,8 +59,12 @@ func (r *receiver) handlePayload(payload []byte) error {
 	}
 	frame, timing := payload[:frameBytes:frameBytes], payload[frameBytes:]
 	sentAt, delay := time.Duration(binary.LittleEndian.Uint64(timing)), time.Duration(binary.LittleEndian.Uint64(timing[8:]))
+	now := poller.ReadClock()
+	unqueuedArrival := r.convertSendTime(sentAt, now)
+	// A late frame that was not in the socket at the poller's previous check was delayed by the network until then.
+	arrivedAt := min(max(unqueuedArrival, r.line.poller.GetUnreadSince()), now)
 	if delay <= 0 && r.heldBytes == 0 {
-		return r.receive(r.from, frame)
+		return r.receive(r.from, frame, now-arrivedAt)
 	}
 	if r.heldBytes += frameBytes + heldFrameOverheadBytes; r.heldBytes > maxQueueBytes+MaxFrameBytes {
 		return fmt.Errorf("delayed_bytes=%d exceeds max_queue_bytes=%d", r.heldBytes, maxQueueBytes+MaxFrameBytes)
@@ -70,9 +72,9 @@ func (r *receiver) handlePayload(payload []byte) error {
 	// Distinct times keep the frames of a connection in order.
 	r.lastDue++
 	if delay > 0 {
-		r.lastDue = max(r.lastDue, r.convertSendTime(sentAt, poller.ReadClock())+delay)
+		r.lastDue = max(r.lastDue, unqueuedArrival+delay)
 	}
-	r.line.pending.add(release{due: r.lastDue, receiver: r, frame: r.line.copyFrame(frame)})
+	r.line.pending.add(release{due: r.lastDue, arrivedAt: max(arrivedAt, r.lastDue), receiver: r, frame: r.line.copyFrame(frame)})
 	r.line.poller.SetAlarm(r.lastDue)
 	return nil
 }
@@ -86,14 +88,14 @@ func (r *receiver) convertSendTime(sentAt, now time.Duration) time.Duration {
 	return sentAt + r.clockOffset
 }
 
-func (r *receiver) releaseFrame(frame []byte) {
+func (r *receiver) releaseFrame(frame []byte, unreadTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.heldBytes -= len(frame) + heldFrameOverheadBytes
 	if r.isClosed {
 		return
 	}
-	if err := r.receive(r.from, frame); err != nil {
+	if err := r.receive(r.from, frame, unreadTime); err != nil {
 		r.isClosed = true
 		r.fail(err)
 	}
@@ -108,9 +110,11 @@ func (r *receiver) close() {
 
 // release is a frame that is held until the time due.
 type release struct {
-	due      time.Duration
-	receiver *receiver
-	frame    []byte
+	due time.Duration
+	// arrivedAt is due, unless the real network took longer than the injected delay.
+	arrivedAt time.Duration
+	receiver  *receiver
+	frame     []byte
 }
 
 // delayLine holds the delayed frames that one poller has read. Only that poller uses it.
@@ -150,7 +154,7 @@ func (d *delayLine) recycleBuffer(buffer []byte) {
 func (d *delayLine) releaseDueFrames() {
 	for now := poller.ReadClock(); len(d.pending) > 0 && d.pending[0].due <= now; {
 		r := d.pending.removeEarliest()
-		r.receiver.releaseFrame(slices.Clip(r.frame))
+		r.receiver.releaseFrame(slices.Clip(r.frame), now-r.arrivedAt)
 		d.recycleBuffer(r.frame)
 	}
 	if len(d.pending) > 0 {

@@ -17,7 +17,7 @@ func TestReceivingAllocatesNothingPerFrame(t *testing.T) {
 	defer p.Close()
 	for _, delay := range []time.Duration{0, time.Microsecond} {
 		isReceived := false
-		frames := &receiver{line: newDelayLine(p), receive: func(kv.NodeID, []byte) error { isReceived = true; return nil }}
+		frames := &receiver{line: newDelayLine(p), receive: func(kv.NodeID, []byte, time.Duration) error { isReceived = true; return nil }}
 		timing, decoder := encodeTiming(delay), newFrameDecoder(frames.handlePayload)
 		stream := appendPayload(nil, make([]byte, 500), timing[:])
 		allocationCount := testing.AllocsPerRun(100, func() {

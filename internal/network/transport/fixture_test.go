@@ -79,7 +79,7 @@ func (n *testNetwork) createNode(config Config) *testNode {
 		config.LookupNode = n.lookupNode
 	}
 	if config.Receive == nil {
-		config.Receive = func(from kv.NodeID, frame []byte) error {
+		config.Receive = func(from kv.NodeID, frame []byte, _ time.Duration) error {
 			node.frames <- receivedFrame{from: from, frame: copyWithCapacity(frame, cap(frame))}
 			return nil
 		}

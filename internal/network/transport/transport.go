@@ -36,8 +36,9 @@ type Config struct {
 	ZoneDelay, ZoneJitter time.Duration
 	// LookupNode is called before every dial, and within Send for the first frame of a connection.
 	LookupNode func(kv.NodeID) (address, zone string, found bool)
-	// Receive must not retain frame. An error closes the connection.
-	Receive func(from kv.NodeID, frame []byte) error
+	// Receive must not retain frame. An error closes the connection. unreadTime estimates how
+	// long the frame has waited for the receiving Poller since it arrived, or since its injected delay ended.
+	Receive func(from kv.NodeID, frame []byte, unreadTime time.Duration) error
 	// OnConnectionLost follows every possible loss of frames to peer, at most
 	// once per 100 ms and peer. It may be nil.
 	OnConnectionLost func(peer kv.NodeID)

@@ -176,7 +176,7 @@ func TestLinkRecoversWhenThePeerAppearsAndRestarts(t *testing.T) {
 func TestReceiveErrorClosesTheConnection(t *testing.T) {
 	network := &testNetwork{t: t}
 	source := network.createNode(Config{NodeID: 1})
-	network.startNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte) error { return errors.New("malformed") }})
+	network.startNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte, time.Duration) error { return errors.New("malformed") }})
 	source.Send(2, bulkLane, []byte("frame"))
 	source.requireLoss(t, 2)
 }
@@ -186,7 +186,7 @@ func TestStalledConnectionDelaysNoOtherAndIsEnded(t *testing.T) {
 	source, healthy := network.createNode(Config{NodeID: 1}), network.startNode(Config{NodeID: 3})
 	stalled, resume, heartbeats := make(chan struct{}, 100), make(chan struct{}), make(chan struct{}, 1)
 	defer close(resume)
-	network.startNode(Config{NodeID: 2, Receive: func(_ kv.NodeID, frame []byte) error {
+	network.startNode(Config{NodeID: 2, Receive: func(_ kv.NodeID, frame []byte, _ time.Duration) error {
 		if string(frame) == "heartbeat" {
 			heartbeats <- struct{}{}
 			return nil
@@ -266,7 +266,7 @@ func TestHandshakeRejectsAnotherVersionClusterOrNode(t *testing.T) {
 func TestEndOfStreamBehindAFrameIsNoticed(t *testing.T) {
 	network := &testNetwork{t: t}
 	closed, frames := make(chan struct{}), make(chan struct{}, 2)
-	conn, served := network.dialNode(network.createNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte) error {
+	conn, served := network.dialNode(network.createNode(Config{NodeID: 2, Receive: func(kv.NodeID, []byte, time.Duration) error {
 		frames <- struct{}{}
 		<-closed
 		return nil

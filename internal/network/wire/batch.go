@@ -6,6 +6,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
 
@@ -47,6 +48,8 @@ type Acknowledgement struct {
 	// LockTimestamp is zero if the entry fences the Prepare. Rejection is then an encoded PrepareResult.
 	LockTimestamp hlc.Timestamp
 	Rejection     []byte
+	// Path has the Prepare's latency so far.
+	Path tracing.Path
 }
 
 // GetResult returns the response to the Prepare. A malformed rejection proves nothing, like PrepareClosed.
@@ -61,14 +64,25 @@ func (m *Acknowledgement) GetResult() PrepareResult {
 	return result
 }
 
-// Code copies a decoded Rejection, so an Acknowledgement may outlive its message.
-func (m *Acknowledgement) Code(c *codec.Codec) {
-	codec.Uint(c, &m.Caller)
-	codec.Fixed(c, &m.CallID)
-	codec.Fixed(c, &m.LockTimestamp)
-	if c.Bytes(&m.Rejection); c.IsDecoding() {
-		m.Rejection = bytes.Clone(m.Rejection)
-	}
+// codeAcknowledgements copies a decoded Rejection, so an Acknowledgement may outlive its message.
+// The Prepares of one batch usually have equal Paths, so a Path is encoded only if it differs from the previous one.
+func codeAcknowledgements(c *codec.Codec, acknowledgements *[]Acknowledgement) {
+	var previousPath tracing.Path
+	codec.ReusedSlice(c, acknowledgements, func(m *Acknowledgement, c *codec.Codec) {
+		codec.Uint(c, &m.Caller)
+		codec.Fixed(c, &m.CallID)
+		codec.Fixed(c, &m.LockTimestamp)
+		c.Bytes(&m.Rejection)
+		if c.IsDecoding() {
+			m.Rejection, m.Path = bytes.Clone(m.Rejection), previousPath
+		}
+		hasNewPath := !c.IsDecoding() && m.Path != previousPath
+		c.Bool(&hasNewPath)
+		if hasNewPath {
+			m.Path.Code(c)
+			previousPath = m.Path
+		}
+	})
 }
 
 // BatchResult acknowledges calls of the event loop that its envelope's call ID names.
@@ -79,5 +93,5 @@ type BatchResult struct {
 func (*BatchResult) GetKind() Kind { return KindBatchResult }
 
 func (m *BatchResult) Code(c *codec.Codec) {
-	codec.Slice(c, &m.Acknowledgements, (*Acknowledgement).Code)
+	codeAcknowledgements(c, &m.Acknowledgements)
 }

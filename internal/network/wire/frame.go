@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 )
 
 // CallID matches a response to its request. Its low 8 bits are the index of the
@@ -76,7 +77,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 88
+const FrameHeaderBytes = 96
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -100,6 +101,8 @@ type FrameHeader struct {
 	HistoryID uint64
 	// AbandonedNodeCount is the number of abandoned nodes that the sender knows.
 	AbandonedNodeCount uint64
+	// BatchAt and SentAt are as in tracing.Delivery.
+	BatchAt, SentAt tracing.Instant
 }
 
 // Code implements codec.Value.
@@ -115,4 +118,9 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.RestoreState)
 	codec.Fixed(c, &h.HistoryID)
 	codec.Fixed(c, &h.AbandonedNodeCount)
+	instants := uint64(h.BatchAt)<<32 | uint64(h.SentAt)
+	codec.Fixed(c, &instants)
+	if c.IsDecoding() {
+		h.BatchAt, h.SentAt = tracing.Instant(instants>>32), tracing.Instant(instants)
+	}
 }

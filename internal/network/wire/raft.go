@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 )
 
 func init() { register[Raft]() }
@@ -33,6 +34,8 @@ type Raft struct {
 	Lag ReplicaLag
 	// IsLogOnly, from a follower, means that it stores no rows.
 	IsLogOnly bool
+	// AppendTiming is from a follower that acknowledges entries.
+	AppendTiming tracing.AppendTiming
 }
 
 // ReplicaLag says why a replica with a current log cannot serve yet.
@@ -59,6 +62,7 @@ func (m *Raft) Code(c *codec.Codec) {
 	c.Bool(&m.Reject)
 	codec.Uint(c, &m.Lag)
 	c.Bool(&m.IsLogOnly)
+	m.AppendTiming.Code(c)
 	c.Bytes(&m.Context)
 	CodeRaftEntries(c, &m.Entries, m.Index+1)
 }

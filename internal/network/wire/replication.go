@@ -59,7 +59,7 @@ func (m *DirectAck) Code(c *codec.Codec) {
 	codec.Uint(c, &m.To)
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.Index)
-	codec.Slice(c, &m.Acknowledgements, (*Acknowledgement).Code)
+	codeAcknowledgements(c, &m.Acknowledgements)
 }
 
 // LeaderQuery asks the node of Leader whether that replica still leads in Term.

@@ -36,6 +36,8 @@ type acknowledgementSender struct {
 	syncedIndex uint64
 	// observedCommitIndex is the commit index at the last acknowledgeCommittedEntries.
 	observedCommitIndex uint64
+	// tracedIndex is the last entry that any follower has acknowledged.
+	tracedIndex uint64
 	// followerDueAt is the earliest end of a wait for a follower, or zero.
 	followerDueAt time.Duration
 	// isAwaitingFollower is set while the replica is in Host.awaitingFollower.
@@ -159,6 +161,7 @@ func (r *Replica) acknowledgeCommittedEntries() {
 		wait := r.context.Pacing.GetFollowerWait() + max(r.context.Liveness.GetLeastRoundTrip(f.id.Node())-leastRoundTrip, 0)
 		f.observeProgress(f.matchIndex, r.commitIndex, r.commitIndex > l.observedCommitIndex, r.context.Now, wait)
 	}
+	r.traceCommit()
 	l.observedCommitIndex, l.followerDueAt = r.commitIndex, 0
 	for index := range l.callerZones {
 		if dueAt := r.acknowledgeZone(&l.callerZones[index]); dueAt != 0 {
@@ -193,6 +196,7 @@ func (r *Replica) acknowledgeZone(zone *callerZone) (dueAt time.Duration) {
 }
 
 func (r *Replica) sendAcknowledgements(zone *callerZone, count int, mayWait bool) {
+	r.traceFollowerWait(zone.acknowledgements[:count])
 	r.context.SendAcknowledgements(r.group, zone.acknowledgements[:count], mayWait)
 	zone.removePrefix(count)
 }

@@ -38,6 +38,11 @@ func (q *acknowledgementQueue) countThrough(entryIndex uint64) (count int) {
 	return count
 }
 
+// listBetween returns the acknowledgements of the entries above afterIndex and through lastIndex, which must not be lower.
+func (q *acknowledgementQueue) listBetween(afterIndex, lastIndex uint64) []wire.Acknowledgement {
+	return q.acknowledgements[q.countThrough(afterIndex):q.countThrough(lastIndex)]
+}
+
 func (q *acknowledgementQueue) removePrefix(count int) {
 	q.entryIndexes, q.acknowledgements = slices.Delete(q.entryIndexes, 0, count), slices.Delete(q.acknowledgements, 0, count)
 }
@@ -63,7 +68,10 @@ func (r *Replica) sendDirectAcks(syncedIndex uint64) {
 		// A follower that lags by less than the distance between the zones is still the first.
 		for _, id := range slices.Compact([]kv.ReplicaID{local, fastest}) {
 			if id != 0 && start < end {
-				l.message = wire.DirectAck{To: id, Term: r.term, Index: zone.entryIndexes[end-1], Acknowledgements: zone.acknowledgements[start:end]}
+				// The copies and the originals take different paths from here.
+				copies := append(l.message.Acknowledgements[:0], zone.acknowledgements[start:end]...)
+				r.traceSync(copies, r.context.SyncedAt)
+				l.message = wire.DirectAck{To: id, Term: r.term, Index: zone.entryIndexes[end-1], Acknowledgements: copies}
 				r.send(id, &l.message)
 			}
 		}
@@ -73,6 +81,7 @@ func (r *Replica) sendDirectAcks(syncedIndex uint64) {
 
 func (r *Replica) handleDirectAck(directAck *wire.DirectAck) {
 	if directAck.Term == r.term && len(r.directAcks.pending.entryIndexes) < maxPendingAcknowledgementCount {
+		r.traceDirectAck(directAck)
 		r.directAcks.pending.appendAll(directAck.Index, directAck.Acknowledgements)
 		r.observeSynced(0)
 	}
@@ -83,6 +92,7 @@ func (r *Replica) observeSynced(index uint64) {
 	state := &r.directAcks
 	state.syncedIndex = max(state.syncedIndex, index)
 	if count := state.pending.countThrough(state.syncedIndex); count > 0 {
+		r.traceSync(state.pending.acknowledgements[:count], r.context.SyncedAt)
 		r.context.SendAcknowledgements(r.group, state.pending.acknowledgements[:count], false)
 		r.context.Metrics.Add(metrics.DirectAcknowledgement, uint64(count))
 		state.pending.removePrefix(count)

@@ -4,6 +4,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
@@ -33,16 +34,17 @@ func (h *Host) startPreload(envelope *wire.Envelope) bool {
 		}
 	}
 	h.preloadCount.Add(1)
+	delivery := h.context.Delivery
 	h.context.RunInBackground(preload.Run, func() {
 		if h.preloadCount.Add(-1); preload.IsCancelled() {
 			h.context.RespondToAll(&delayed, &wire.ReadResult{IsShed: true})
 			return
 		}
-		h.isPreloaded = true
+		h.isPreloaded, h.context.Delivery = true, delivery
 		h.session.UsePreload(preload)
 		h.Handle(&delayed)
 		h.session.UsePreload(nil)
-		h.isPreloaded = false
+		h.isPreloaded, h.context.Delivery = false, tracing.Delivery{}
 	})
 	return true
 }

@@ -93,6 +93,8 @@ type Replica struct {
 	directAcks  directAcks
 	probes      []probe
 	replacement replacement
+	// receivedAppends serves only traces.
+	receivedAppends []receivedAppend
 	// unlistedPeer sent the latest wire.MembershipQuery.
 	unlistedPeer kv.ReplicaID
 
@@ -223,6 +225,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 		if r.detectContradiction(message) {
 			return
 		}
+		r.traceAppend(message)
 	case raftpb.MsgHeartbeat:
 		if message.Term >= r.term && message.Commit > r.log.GetLastIndex() {
 			r.host.config.OnDataLoss(fmt.Errorf("group %d: node %d holds an acknowledgement of index %d, but the log ends at index %d",
@@ -251,6 +254,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 			r.markLogOnly(message.From)
 		}
 		if r.leadership != nil {
+			r.traceAppendResponse(message)
 			r.observeFollower(message)
 		}
 	default:
@@ -433,6 +437,7 @@ func (r *Replica) sendOutgoing() {
 	switch message.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		message.Commit, message.Lag, message.IsLogOnly = r.commitIndex, r.getLag(), r.isLogOnly()
+		message.AppendTiming = r.takeAppendTiming(message)
 		if r.support.leader == to && r.support.term == message.Term {
 			message.Epoch = r.support.epoch
 		}

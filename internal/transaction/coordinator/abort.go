@@ -6,6 +6,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
@@ -30,6 +31,7 @@ func (t *transaction) abortForCondition(key []byte, unconfirmed *parakvv1.Error)
 
 // requestAbort need not ask the record if this or a deferred rejection is fenced.
 func (t *transaction) requestAbort(isFenced bool) {
+	t.beginStage(tracing.SecondRound)
 	event := commitstate.Event{Kind: commitstate.AbortRequested}
 	if isFenced || t.deferredRejection != nil {
 		event.Kind = commitstate.PrepareFenced
@@ -124,5 +126,6 @@ func (t *transaction) failSteps(failure *parakvv1.Error) {
 	}
 	failure.Priority = uint64(t.getRetryPriority())
 	t.failure, t.idleSince = failure, t.context.Now
+	t.finishTrace()
 	t.runSteps()
 }

@@ -73,6 +73,7 @@ func (t *transaction) pipelinePrepares(prepares []prepareCall) bool {
 // record at the same time. The transaction is committed once they are all replicated.
 func (t *transaction) commit() {
 	t.stageStartedAt = t.context.Now
+	t.traceCommitStart()
 	if len(t.operations) == 0 {
 		t.commitReadOnly()
 		return
@@ -167,6 +168,7 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		return
 	}
 	result, hasResponse := response.(*wire.PrepareResult)
+	t.tracePrepareResult(result)
 	switch {
 	case !hasResponse:
 		t.abort(t.newPrepareTimeoutError())
@@ -189,6 +191,7 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 
 // handleWaiting follows the notice that a Prepare or a read waits for a lock.
 func (t *transaction) handleWaiting() {
+	t.traceLockWait()
 	t.resumeRejection()
 	t.checkWound()
 	t.hasWaited = true

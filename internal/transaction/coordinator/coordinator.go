@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/slab"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
@@ -58,6 +59,7 @@ type Coordinator struct {
 	groupIndexes, rangeIndexes indexer
 
 	piecePacer
+	slowLog tracing.SlowLog
 
 	// finished has the transactions that RecycleTransactions will reuse.
 	finished               []*transaction

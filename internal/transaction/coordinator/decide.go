@@ -5,6 +5,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
@@ -60,6 +61,7 @@ func (t *transaction) getState() commitstate.State { return t.machine.GetState()
 func (t *transaction) sendDecide(decision command.Decision) {
 	deadline, mayWait := t.context.Now+recordTimeout, !t.isResolutionUrgent
 	if t.getState() == commitstate.Deciding {
+		t.beginStage(tracing.SecondRound)
 		// A commit may be ambiguous only after lost contact, and the router ends the call if the group is unavailable.
 		deadline, mayWait = max(t.steps[0].deadline, t.context.Now)+parakvv1.MaxCommitOverrun, false
 	}
@@ -90,6 +92,7 @@ func (t *transaction) respondCommitted() {
 		t.context.Metrics.Count(metrics.OneEntryCommit)
 	}
 	t.finishStage(metrics.StageCommit)
+	t.beginStage(tracing.ClockWait)
 	t.reportCommit()
 	t.clearRefusingGroups()
 	if t.isInteractive {

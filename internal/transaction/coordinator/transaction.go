@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
@@ -120,11 +121,13 @@ type transaction struct {
 	commitState
 	routeState
 	memoryUsage
+	traceState
 }
 
 func (t *transaction) enqueue(added *step) {
 	s := t.copyStep(added)
 	s.abortAt = s.deadline - getAbortMargin(s.deadline-t.context.Now)
+	t.traceArrival(s)
 	t.steps = append(t.steps, s)
 	t.requestTick()
 	if s.isCommit && t.commitDeadline == 0 && (len(t.operations) > 0 || slices.ContainsFunc(t.steps, (*step).hasOperations)) {
@@ -182,6 +185,7 @@ func (t *transaction) runSteps() {
 // takeStep removes the oldest step, to which the caller must respond.
 func (t *transaction) takeStep() *step {
 	s := t.steps[0]
+	t.traceStepEnd(s)
 	t.steps[0], t.steps = nil, t.steps[1:]
 	t.isStepRunning, t.idleSince = false, t.context.Now
 	t.isClientDone = t.isClientDone || s.isCommit || s.isRollback
@@ -192,6 +196,7 @@ func (t *transaction) takeStep() *step {
 }
 
 func (t *transaction) startStep(s *step) {
+	t.beginStage(tracing.CoordinatorPacing)
 	if s.rejection != nil {
 		t.abort(s.rejection)
 		return
@@ -217,6 +222,7 @@ func (t *transaction) finishStep(s *step) {
 	if !t.pipelineWrites(t.written) {
 		return
 	}
+	t.beginStage(tracing.Read)
 	switch t.written = t.written[:0]; {
 	case s.get != nil:
 		t.runGet(s)

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -45,10 +46,18 @@ type Context struct {
 	// Pacing is shared with the other loops on the same goroutine.
 	Pacing *pacing.Thread
 
+	// Delivery describes the frame whose message is being handled. It is zero at any other time.
+	Delivery tracing.Delivery
+	// SyncedAt is the end of the latest sync of the log that this loop has waited for.
+	SyncedAt tracing.Instant
+
 	batchResult wire.BatchResult
 	// nodeHealth is indexed by node ID.
 	nodeHealth []nodeHealth
 }
+
+// GetBatchInstant returns Now for a trace.
+func (c *Context) GetBatchInstant() tracing.Instant { return tracing.MakeInstant(c.Now) }
 
 // DefaultPieceBytes take a loop 1 to 2 ms.
 const DefaultPieceBytes = 512 << 10

@@ -124,6 +124,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 // committed, so that the follower in the caller's zone may send it first.
 func (l *Leaseholder) respondAtCommit(r *request, acknowledgement wire.Acknowledgement) {
 	acknowledgement.Caller, acknowledgement.CallID = r.caller.GetAddress()
+	l.traceEvaluation(r, &acknowledgement.Path)
 	if next := l.next; acknowledgement.Caller == 0 {
 		next.responses = append(next.responses, response{caller: r.caller, message: new(acknowledgement.GetResult())})
 	} else {

@@ -170,6 +170,7 @@ func (l *Leaseholder) proposeDueEntry() {
 	data := l.entry.Finish(l.Context.Clock.Now())
 	proposed.byteCount = len(data)
 	l.unappliedBytes += len(data)
+	l.traceProposal(proposed)
 	l.replica.Propose(data, proposed.acknowledgements)
 	// A loop may lead thousands of groups, so one with no other entry or transaction keeps at most maxIdleBufferBytes.
 	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1 && len(l.participantOrder) <= 1) {

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
@@ -22,6 +23,8 @@ type request struct {
 	participant *participant // nil for a read outside a transaction
 	// arrivedAt is the time of the first delivery, and deliveredAt that of the latest.
 	arrivedAt, deliveredAt time.Duration
+	// delivery is that of the first frame with the request.
+	delivery tracing.Delivery
 	// isLongRead is set once announceLongRead has sent its message.
 	isLongRead bool
 	// bound is the lock timestamp up to which a fresh read or ReadClock waits for locks.
@@ -60,6 +63,7 @@ func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Trans
 	l.sampleKeys(body)
 	r := l.freeRequests.Take()
 	r.body, r.arrivedAt, r.PassesOpenWriters = body, l.Context.Now, transaction == nil || passesOpenWriters(body)
+	r.delivery = l.Context.Delivery
 	if transaction != nil {
 		r.participant = l.getOrCreateParticipant(transaction)
 		r.participant.useCount++

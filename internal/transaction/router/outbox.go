@@ -115,7 +115,7 @@ func (r *Router) handleBatchResult(batch *wire.BatchResult) {
 	for index := range batch.Acknowledgements {
 		acknowledgement := &batch.Acknowledgements[index]
 		if call := r.findCall(acknowledgement.CallID); call != nil {
-			r.result = acknowledgement.GetResult()
+			r.result, r.handledPath = acknowledgement.GetResult(), &acknowledgement.Path
 			r.finish(call, &r.result)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
@@ -129,6 +130,12 @@ type Router struct {
 	rerouteCount int
 	reroutedAt   time.Duration
 
+	// handledCall is the call whose handler runs, and handledPath the Path in its acknowledgement, or nil.
+	handledCall *Call
+	handledPath *tracing.Path
+	// resultSender sent the latest wire.BatchResult.
+	resultSender kv.NodeID
+
 	backlog    backlog
 	largeReads largeReadQueue
 	outbox
@@ -226,7 +233,9 @@ func (r *Router) finish(call *Call, response wire.Message) {
 		r.checkOutstanding(call)
 	}
 	r.Cancel(call)
+	r.handledCall = call
 	call.Handle(response)
+	r.handledCall, r.handledPath = nil, nil
 }
 
 func (r *Router) getOrCreateRoute(group kv.GroupID) *route {
@@ -316,6 +325,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	}
 	r.recordResponse(envelope.From)
 	if result, isBatch := envelope.Body.(*wire.BatchResult); isBatch {
+		r.resultSender = envelope.From
 		r.handleBatchResult(result)
 		return
 	}
