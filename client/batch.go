@@ -88,7 +88,8 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	commit := newSentCommit(connection.createTransactionID(chooseRecordKey(operations), deadline), connection, deadline)
 	// The buffer is released before the wait, so the next call finds it in this core's cache.
 	buffer := convertOperations(operations)
-	call, err := connection.queueCallUntil(buffer.buildBatchRequest(commit.id, db.config.buildOptions(state.priority), countMicrosecondsUntil(deadline)), sendDeadline)
+	db.fillOptions(&buffer.options, state.priority)
+	call, err := connection.queueCallUntil(buffer.buildBatchRequest(commit.id, countMicrosecondsUntil(deadline)), sendDeadline)
 	buffer.release()
 	if err != nil {
 		return CommitResult{}, err

@@ -112,14 +112,3 @@ func validateTimeout(name string, timeout time.Duration) error {
 	}
 	return nil
 }
-
-// buildOptions returns nil if every option has its default.
-func (c *Config) buildOptions(priority uint64) *parakvv1.TransactionOptions {
-	switch {
-	case c.CommitProtocol == CommitProtocolTwoRound:
-		return &parakvv1.TransactionOptions{Priority: priority, CommitProtocol: parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND}
-	case priority != 0:
-		return &parakvv1.TransactionOptions{Priority: priority}
-	}
-	return nil
-}

@@ -22,6 +22,7 @@ type DB struct {
 	ambiguous      ambiguousSet
 	overloadBudget overloadBudget
 	outage         outageTracker
+	latestCommit   latestCommit
 	// activeCallCount counts the calls in runAttempts and settleAmbiguous.
 	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64

@@ -19,6 +19,7 @@ type operationBuffer struct {
 	request parakvv1.Request
 	body    parakvv1.Request_CommitBatch
 	batch   parakvv1.CommitBatchRequest
+	options parakvv1.TransactionOptions
 }
 
 type operationStorage struct {
@@ -67,8 +68,8 @@ func convertOperations(operations []Operation) *operationBuffer {
 }
 
 // buildBatchRequest returns a request that is valid until b is released.
-func (b *operationBuffer) buildBatchRequest(id TransactionID, options *parakvv1.TransactionOptions, timeoutMicroseconds uint64) *parakvv1.Request {
-	b.batch.Operations, b.batch.TransactionId, b.batch.Options = b.messages, id, options
+func (b *operationBuffer) buildBatchRequest(id TransactionID, timeoutMicroseconds uint64) *parakvv1.Request {
+	b.batch.Operations, b.batch.TransactionId, b.batch.Options = b.messages, id, &b.options
 	b.request.TimeoutMicroseconds, b.request.Body, b.body.CommitBatch = timeoutMicroseconds, &b.body, &b.batch
 	return &b.request
 }

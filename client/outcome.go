@@ -59,6 +59,7 @@ func (db *DB) fetchOutcome(ctx context.Context, id TransactionID) (OutcomeResult
 	}
 	result, err := convertOutcome(response.GetGetOutcome())
 	if err == nil {
+		db.latestCommit.observeTimestamp(result.CommitTimestamp)
 		db.ambiguous.remove(id)
 	}
 	return result, err
@@ -118,6 +119,7 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *p
 	if err != nil {
 		return CommitResult{}, err
 	}
+	db.latestCommit.observeTimestamp(timestamp)
 	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: time.Since(commit.sentAt)}, nil
 }
 

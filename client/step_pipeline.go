@@ -146,7 +146,7 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 		p.state.firstBeganAt = time.Now()
 	}
 	step.Begin = &parakvv1.BeginTransaction{
-		Options:                 p.db.config.buildOptions(p.state.priority),
+		Options:                 p.db.buildOptions(p.state.priority),
 		IdleTimeoutMicroseconds: uint64(p.chooseNodeIdleTimeout().Microseconds()),
 		SendsHeartbeats:         true,
 	}

@@ -117,7 +117,7 @@ func (s *shard) tick() {
 		s.reportOutages()
 		s.countDeltas()
 	}
-	s.coordinator.SendDueResponses()
+	s.coordinator.RunDueTimers()
 	s.startQueuedRequests()
 	s.coordinator.SendDuePieces()
 }
@@ -133,7 +133,7 @@ func (s *shard) finishBatch() time.Duration {
 	s.flush()
 	s.host.CommitWrites()
 	s.coordinator.RecycleTransactions()
-	dueAt := min(s.resolver.GetNextSendTime(), s.coordinator.GetNextPieceTime(), s.coordinator.GetNextResponseTime())
+	dueAt := min(s.resolver.GetNextSendTime(), s.coordinator.GetNextPieceTime(), s.coordinator.GetNextTimerTime())
 	return min(s.host.LimitToFollowerWait(s.host.LimitToApplyTime(s.getNextTickTime())), dueAt)
 }
 

@@ -571,6 +571,10 @@ type TransactionOptions struct {
 	// conflicts against transactions that began later.
 	Priority       uint64         `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
 	CommitProtocol CommitProtocol `protobuf:"varint,2,opt,name=commit_protocol,json=commitProtocol,proto3,enum=parakv.v1.CommitProtocol" json:"commit_protocol,omitempty"`
+	// Optional. The transaction commits above this timestamp, whatever any clock does. Pass the highest
+	// commit timestamp that the client has received. A value over 2 seconds ahead of the node's
+	// cluster time fails as UNAVAILABLE, and a nearer one delays the transaction until that time.
+	AfterTimestamp uint64 `protobuf:"varint,3,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -617,6 +621,13 @@ func (x *TransactionOptions) GetCommitProtocol() CommitProtocol {
 		return x.CommitProtocol
 	}
 	return CommitProtocol_COMMIT_PROTOCOL_UNSPECIFIED
+}
+
+func (x *TransactionOptions) GetAfterTimestamp() uint64 {
+	if x != nil {
+		return x.AfterTimestamp
+	}
+	return 0
 }
 
 type NodeAddress struct {
@@ -2734,10 +2745,11 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x10create_if_absent\x18\a \x01(\bR\x0ecreateIfAbsent\x12-\n" +
 	"\x12original_timestamp\x18\b \x01(\x06R\x11originalTimestampB\n" +
 	"\n" +
-	"\b_minimum\"t\n" +
+	"\b_minimum\"\x9d\x01\n" +
 	"\x12TransactionOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12B\n" +
-	"\x0fcommit_protocol\x18\x02 \x01(\x0e2\x19.parakv.v1.CommitProtocolR\x0ecommitProtocol\"\x9b\x01\n" +
+	"\x0fcommit_protocol\x18\x02 \x01(\x0e2\x19.parakv.v1.CommitProtocolR\x0ecommitProtocol\x12'\n" +
+	"\x0fafter_timestamp\x18\x03 \x01(\x04R\x0eafterTimestamp\"\x9b\x01\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

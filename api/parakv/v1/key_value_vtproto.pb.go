@@ -247,6 +247,11 @@ func (m *TransactionOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTimestamp))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CommitProtocol != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitProtocol))
 		i--
@@ -2367,6 +2372,9 @@ func (m *TransactionOptions) SizeVT() (n int) {
 	if m.CommitProtocol != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitProtocol))
 	}
+	if m.AfterTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3812,6 +3820,25 @@ func (m *TransactionOptions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitProtocol |= CommitProtocol(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterTimestamp", wireType)
+			}
+			m.AfterTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8711,6 +8738,25 @@ func (m *TransactionOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitProtocol |= CommitProtocol(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterTimestamp", wireType)
+			}
+			m.AfterTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,19 +1,15 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-const (
-	// A peer's cluster time may lose 1/clockDriftDivisor of this node's monotonic time: 1% of slew, and the 5% that leases tolerate.
-	clockDriftDivisor = 16
-	// maxFrameCredit limits how far a frame raises a ClockBound above its stamp and the time since. The frame may
-	// show a step that followed the end of its sender's lease, and that the successor has not seen.
-	maxFrameCredit = 10 * time.Millisecond
-)
+// A peer's cluster time may lose 1/clockDriftDivisor of this node's monotonic time: 1% of slew, and the 5% that leases tolerate.
+const clockDriftDivisor = 16
 
 // ClockBound is a lower bound of a node's cluster time, which holds while its monotonic clock runs.
 // The value is the Unix time of the bound at a local monotonic time of zero, so bounds are comparable.
@@ -35,11 +31,25 @@ func (b ClockBound) GetTimeAbove(timestamp hlc.Timestamp) time.Duration {
 // GetClockBound bounds the clock that has issued stamp before receivedAt, by stamp and by the latest frame of its node.
 // Any goroutine may call it.
 func (t *Tracker) GetClockBound(stamp hlc.Timestamp, receivedAt time.Duration) ClockBound {
-	node := kv.NodeID(stamp.NodeID())
-	latest := ClockBound(t.getOrCreatePeer(node).clockBound.Load())
+	return max(t.getNodeClockBound(kv.NodeID(stamp.NodeID())), makeClockBound(stamp, receivedAt))
+}
+
+func (t *Tracker) getNodeClockBound(node kv.NodeID) ClockBound {
 	if node == t.config.NodeID {
-		latest = makeClockBound(t.config.Clock.Peek(), t.config.ReadMonotonic())
+		return makeClockBound(t.config.Clock.Peek(), t.config.ReadMonotonic())
 	}
-	now := t.config.ReadMonotonic()
-	return min(max(latest, makeClockBound(stamp, receivedAt)), makeClockBound(stamp.Add(now-receivedAt+maxFrameCredit), now))
+	return ClockBound(t.getOrCreatePeer(node).clockBound.Load())
+}
+
+// GetLeaseTimeAbove returns a monotonic time from which the clock of any leaseholder among replicas exceeds timestamp.
+// A lease needs recent frames from a majority, so that is one promise after a majority of the clocks has passed timestamp.
+// The time is decades ahead if no majority has ever sent a frame to this node. Any goroutine may call it.
+func (t *Tracker) GetLeaseTimeAbove(replicas []kv.ReplicaID, timestamp hlc.Timestamp) time.Duration {
+	times := make([]time.Duration, len(replicas))
+	for index, replica := range replicas {
+		times[index] = t.getNodeClockBound(replica.Node()).GetTimeAbove(timestamp)
+	}
+	slices.Sort(times)
+	// A bound says nothing about the time before its frame, which may have followed a step.
+	return max(times[len(times)/2], t.config.ReadMonotonic()) + promiseDuration
 }

@@ -26,7 +26,7 @@ type transactionBuffers struct {
 	handlePrepareResult, handleRecordOutcome router.Handler
 	handleAddResult                          router.Handler
 	handleWaiting, stageCommit               func()
-	markLogExhausted                         func()
+	markLogExhausted, releaseResponse        func()
 
 	batchStep    step
 	steps        [1]*step
@@ -53,6 +53,7 @@ func (c *Coordinator) allocateTransaction() *transaction {
 	if b.handleWaiting == nil {
 		b.handlePrepareResult, b.handleRecordOutcome, b.handleWaiting = t.handlePrepareResult, t.handleRecordOutcome, t.handleWaiting
 		b.handleAddResult, b.stageCommit, b.markLogExhausted = t.handleAddResult, t.stageCommit, t.markLogExhausted
+		b.releaseResponse = t.releaseResponse
 	}
 	*t = transaction{
 		Coordinator: c, buffers: b, steps: b.steps[:0], calls: router.MakeCallSet(b.calls[:0]),

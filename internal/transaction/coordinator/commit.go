@@ -5,6 +5,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -22,6 +23,8 @@ type commitState struct {
 	machine      commitstate.Machine
 	lastSequence command.Sequence
 	addStamps    []addStamp
+	// afterTimestamp is the client's after_timestamp until the clock has passed it, and otherwise zero.
+	afterTimestamp hlc.Timestamp
 	// isResponseHeld is set from the commit until its response, during which the transaction keeps its steps and keys.
 	isResponseHeld bool
 	// lockedGroups has every group that may hold a lock, with duplicates.
@@ -79,7 +82,9 @@ func (t *transaction) commit() {
 		return
 	}
 	t.applyEvent(commitstate.Event{Kind: commitstate.CommitRequested})
-	if t.listUnsentKeys(); len(t.readSpans) > 0 {
+	t.renewOldAdds()
+	t.listUnsentKeys()
+	if len(t.readSpans) > 0 {
 		t.mergeReadSpans()
 	}
 	for index := range t.keys {

@@ -50,8 +50,8 @@ type Coordinator struct {
 	// refusingGroups have had a full or exhausted log, and have committed no write of this loop since.
 	refusingGroups map[kv.GroupID]bool
 	timers         []timer
-	// commitWaits is ordered by dueAt.
-	commitWaits []commitWait
+	// preciseTimers is ordered by dueAt.
+	preciseTimers []timer
 	// heldReadBytes is the sum of reader.heldBytes.
 	heldReadBytes int
 	conflictLimit conflictLimit
@@ -226,6 +226,9 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	t.recordGroup = c.context.Directory.FindGroup(meta.RecordKey)
 	t.routeState = routeState{indexedVersion: c.context.Directory.Version, initialGenerationSum: c.context.Directory.GetGenerationSum()}
 	t.isTwoRound = protocol == parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND
+	if after := hlc.Timestamp(begin.GetOptions().GetAfterTimestamp()); after >= now {
+		t.afterTimestamp = after
+	}
 	t.idleTimeout = GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout)
 	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))
 	if t.isInteractive = isInteractive; isInteractive {

@@ -39,20 +39,24 @@ func (c *Coordinator) serveGetOutcome(request *parakvv1.GetOutcomeRequest, deadl
 				respond(result)
 				return
 			}
-			// Half of the remaining time is kept for the response.
-			c.raiseLockClocks(&meta, outcome.Timestamp, deadline-(deadline-c.context.Now)/2, func() { respond(result) })
+			c.raiseLockClocks(&meta, outcome.Timestamp, deadline, func(isRaised bool) {
+				if isRaised {
+					respond(result)
+				} else {
+					respond.fail(parakvv1.NewError(reasonUnavailable, "the outcome of transaction %v is not confirmed: a group that it wrote to did not respond", meta.ID))
+				}
+			})
 		}
 	})
 }
 
 // raiseLockClocks is raiseClocks for the groups in which a committed transaction may have a pending add.
 // Without a record it has none, because the record outlives every lock.
-func (c *Coordinator) raiseLockClocks(meta *command.Transaction, commitTimestamp hlc.Timestamp, deadline time.Duration, done func()) {
-	deadline = min(deadline, c.context.Now+clockRaiseTimeout)
+func (c *Coordinator) raiseLockClocks(meta *command.Transaction, commitTimestamp hlc.Timestamp, deadline time.Duration, done func(isRaised bool)) {
 	request := &wire.Inspect{ID: meta.ID, RecordKey: meta.RecordKey, IsReadOnly: true}
 	c.router.Call(c.context.Directory.FindGroup(meta.RecordKey), request, deadline, func(response wire.Message) {
 		if outcome, hasResponse := response.(*wire.Outcome); !hasResponse || outcome.Record == nil {
-			done()
+			done(hasResponse)
 			return
 		}
 		record := wire.Retain(response).(*wire.Outcome).Record

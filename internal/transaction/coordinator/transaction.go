@@ -201,6 +201,9 @@ func (t *transaction) startStep(s *step) {
 		t.abort(s.rejection)
 		return
 	}
+	if !t.checkAfterTimestamp() {
+		return
+	}
 	t.refreshRoutes()
 	if !t.applyOperations(s.operations) {
 		return

@@ -76,7 +76,9 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 	}
 	slices.SortFunc(locks, func(left, right *command.Lock) int { return cmp.Compare(left.LockTimestamp, right.LockTimestamp) })
 	for _, lock := range locks {
-		l.acquireLocks(l.findParticipant(lock.Prepare.Transaction.ID), &lock.Prepare, lock.LockTimestamp, func(index int) locktable.Balance {
+		p := l.findParticipant(lock.Prepare.Transaction.ID)
+		l.locks.MarkInherited(&p.Owner, lock.LockTimestamp)
+		l.acquireLocks(p, &lock.Prepare, lock.LockTimestamp, func(index int) locktable.Balance {
 			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
 				return locktable.ReadBalance(l.state.PeekVersion(write.Key, hlc.MaxTimestamp))
 			}

@@ -172,6 +172,9 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 			continue
 		}
 		if write.IsCommutative() {
+			if l.waitForInheritedAdds(r, write.Key) {
+				return nil, false
+			}
 			switch result, blocker := l.locks.CheckAdd(r.Owner, write); result {
 			case locktable.AddAccepted:
 				// The first pending add of a key needs a base, which a replica with row gaps cannot read.

@@ -63,6 +63,8 @@ type Owner struct {
 	waiters []*Waiter
 	// minCommitTimestamp is zero, or what the coordinator has promised to a read.
 	minCommitTimestamp hlc.Timestamp
+	// orderWindowEnd is zero, or the end of the AddOrderWindow of the latest inherited lock.
+	orderWindowEnd hlc.Timestamp
 	// isRaiseAwaited is set from TakeAwaited for a read outside a transaction until RaiseCommitTimestamp.
 	isRaiseAwaited bool
 	// mayHaveReservations is set from Reserve, ReserveSpans or ProtectSpans until ReleaseReservations.
@@ -115,6 +117,8 @@ type Table struct {
 	claimantCount      int
 	spanReservations   []spanReservation
 	spanStallThreshold stallThreshold
+	// orderWindowEnd is the highest Owner.orderWindowEnd.
+	orderWindowEnd hlc.Timestamp
 	// commitCount is the number of Commits on all keys.
 	commitCount int
 	woken       []*Waiter

@@ -124,12 +124,13 @@ func TestAddsOnOneKeyKeepTheirOrderIfTheClockRequestGetsNoResponse(t *testing.T)
 }
 
 func TestHeldResponseDelaysNoResolutionAndPrecedesLaterSteps(t *testing.T) {
-	const timeout = 800 * time.Millisecond
+	// The step exceeds locktable.AddOrderWindow, so the response needs a clock request.
+	const timeout, clockStep = 1200 * time.Millisecond, 250 * time.Millisecond
 	s := startScript(t)
 	clockRaise, deadline := s.holdMessages(messages{class: clockReads, key: bob}), s.cluster.Now()+timeout
 	transfer := s.createTransaction(s.coordinator, alice, timeout).submitWrites(makeAdd(bob, 10))
-	s.runFor(timeout / 2)
-	s.injectFrame(s.rival, s.coordinator, s.coordinator.GetNode().ReadClusterTime().Add(failoverClockStep))
+	s.runFor(20 * time.Millisecond)
+	s.injectFrame(s.rival, s.coordinator, s.coordinator.GetNode().ReadClusterTime().Add(clockStep))
 	commit := transfer.submitCommit(makeAdd(alice, -10)).call
 	clockRaise.awaitMessage()
 	rollback := transfer.submitRollback()

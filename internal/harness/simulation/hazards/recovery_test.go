@@ -194,7 +194,7 @@ func TestUnlistedWriteIsPresentWhenFirstReadPastRetention(t *testing.T) {
 	leaseholder, _, _ := s.getInitialMembers(bob)
 	requests := s.holdMessages(messages{class: recoveryRequests, from: leaseholder})
 	transfer := s.createTransaction(s.coordinator, alice, shortRetention).submitWrites(makeAdd(bob, 10))
-	s.runFor(quietPeriod) // The write is acknowledged, so the record does not list it.
+	s.runFor(quietPeriod / 4) // The add is acknowledged, and too recent for a renewal, so the record does not list it.
 	transfer.submitCommit(makeAdd(alice, -10)).requireCommit()
 	crashHosts(s.coordinator)
 	s.awaitEvent("recovery_committed")

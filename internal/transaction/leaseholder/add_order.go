@@ -1,0 +1,22 @@
+package leaseholder
+
+import "github.com/lemonfield-pay/parakv/internal/transaction/locktable"
+
+// waitForInheritedAdds blocks an add on key while one from an earlier leaseholder may have been acknowledged
+// above this node's clock; see locktable.AddOrderWindow. The wait ends with that window, so it wounds nobody.
+func (l *Leaseholder) waitForInheritedAdds(r *request, key []byte) (isBlocked bool) {
+	var blocker *locktable.Owner
+	for _, owner := range l.locks.ListInheritedAdders(r.Owner, key, r.evaluatedAt) {
+		// The clock has passed a commit timestamp that is known.
+		if p := l.findParticipant(owner.Transaction.ID); p.commitTimestamp == 0 {
+			l.askCoordinator(r, p, false)
+			blocker = owner
+		}
+	}
+	if blocker != nil {
+		l.beginWait(r, blocker, key)
+		l.locks.Block(&r.Waiter, blocker, nil, noClaim)
+		l.locks.DropExtraClaims(&r.Waiter)
+	}
+	return blocker != nil
+}
