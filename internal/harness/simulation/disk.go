@@ -40,14 +40,16 @@ type Disk struct {
 	nodeID     kv.NodeID
 	store, log *vfs.MemFS
 	// fileID stands for the inode numbers of the files. changeTime stands for their change
-	// times, but only a change from outside the node alters it.
+	// times, but only a change from outside the node alters it. The log takes zero for unknown.
 	fileID     uint64
 	changeTime int64
 	// runRecord is the host's second disk, in a result of CopyDisk.
 	runRecord runRecord
 }
 
-func newDisk() Disk { return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem(), fileID: 1} }
+func newDisk() Disk {
+	return Disk{store: vfs.NewCrashableMem(), log: vfs.NewCrashableMem(), fileID: 1, changeTime: 1}
+}
 
 func (d Disk) cloneSynced() Disk {
 	d.store, d.log = d.store.CrashClone(vfs.CrashCloneCfg{}), d.log.CrashClone(vfs.CrashCloneCfg{})
