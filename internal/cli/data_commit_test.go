@@ -45,27 +45,30 @@ func TestInterruptedWritePrintsItsIDAndExitsAsAmbiguous(t *testing.T) {
 		"--json=false": "ambiguous transaction_id=%x\n",
 		"--json":       `{"outcome":"ambiguous","transaction_id":"%x"}` + "\n",
 	} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		ctx, interrupt := context.WithCancel(t.Context())
-		ids := make(chan []byte, 1)
-		server := grpc.NewServer()
-		parakvv1.RegisterKeyValueServer(server, commitDroppingNode{onCommit: func(id []byte) {
-			ids <- id
-			interrupt()
-		}})
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel() // Each case waits for the deadline of its commit.
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, interrupt := context.WithCancel(t.Context())
+			ids := make(chan []byte, 1)
+			server := grpc.NewServer()
+			parakvv1.RegisterKeyValueServer(server, commitDroppingNode{onCommit: func(id []byte) {
+				ids <- id
+				interrupt()
+			}})
+			go func() { _ = server.Serve(listener) }()
+			t.Cleanup(server.Stop)
 
-		var stdout, stderr strings.Builder
-		code := runCommand(ctx, []string{"put", "k", "v", flag, "--timeout=2m", "--endpoints", listener.Addr().String()}, nil, &stdout, &stderr)
-		if code != exitAmbiguous {
-			t.Fatalf("exit code=%d stderr=%q, expected %d", code, &stderr, exitAmbiguous)
-		}
-		if expected := fmt.Sprintf(format, <-ids); stdout.String() != expected {
-			t.Errorf("stdout=%q, expected %q", &stdout, expected)
-		}
+			var stdout, stderr strings.Builder
+			code := runCommand(ctx, []string{"put", "k", "v", flag, "--timeout=2m", "--endpoints", listener.Addr().String()}, nil, &stdout, &stderr)
+			if code != exitAmbiguous {
+				t.Fatalf("exit code=%d stderr=%q, expected %d", code, &stderr, exitAmbiguous)
+			}
+			if expected := fmt.Sprintf(format, <-ids); stdout.String() != expected {
+				t.Errorf("stdout=%q, expected %q", &stdout, expected)
+			}
+		})
 	}
 }

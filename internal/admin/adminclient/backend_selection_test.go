@@ -46,12 +46,14 @@ func TestSelectBackendPassesAPausedAddressOfAHostName(t *testing.T) {
 }
 
 func TestPlacementLeavesABackendThatPausesAfterItsSelection(t *testing.T) {
-	address, generation := startFakeBackend(t)
-	endpoints := []string{nettest.StartBalancer(t, address, nettest.OpenListener(t, "127.0.0.1:0").Addr().String())}
-	var pool Pool
-	defer pool.Close()
-	pool.SelectBackend(t.Context(), endpoints)
-	generation.Add(1)
-	_, err := pool.NewPlacement(endpoints).GetLayout(t.Context())
-	testcheck.RequireNoError(t, err)
+	nettest.RunInVirtualTime(t, func(t *testing.T) {
+		address, generation := startFakeBackend(t)
+		endpoints := []string{nettest.StartBalancer(t, address, nettest.OpenListener(t, "127.0.0.1:0").Addr().String())}
+		pool := Pool{Dial: nettest.DialAddress}
+		defer pool.Close()
+		pool.SelectBackend(t.Context(), endpoints)
+		generation.Add(1)
+		_, err := pool.NewPlacement(endpoints).GetLayout(t.Context())
+		testcheck.RequireNoError(t, err)
+	})
 }

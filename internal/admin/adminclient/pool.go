@@ -39,6 +39,8 @@ var keepaliveParameters = keepalive.ClientParameters{Time: 10 * time.Second, Tim
 type Pool struct {
 	// Credentials must be set before the first call. Nil is plaintext.
 	Credentials *certs.Credentials
+	// Dial replaces TCP unless it is nil, so that a test can run in virtual time.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	// resolver is nil except in tests.
 	resolver *net.Resolver
@@ -97,6 +99,9 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 // createConnection passes addressIndex to tcpdial.DialFromIndex.
 func (p *Pool) createConnection(address string, addressIndex int) (*grpc.ClientConn, error) {
 	options := append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if p.Dial != nil {
+			return p.Dial(ctx, address)
+		}
 		return tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: p.resolver}, address, addressIndex)
 	}))
 	connection, err := grpc.NewClient("passthrough:///"+address,

@@ -13,6 +13,7 @@ import (
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/network/nettest"
 )
 
 // stallingListener discards what its earlier connections write once generation has changed.
@@ -40,26 +41,27 @@ func (c stallingConnection) Write(data []byte) (int, error) {
 }
 
 func TestPoolReplacesAStalledConnection(t *testing.T) {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	testcheck.RequireNoError(t, err)
-	listener, server := &stallingListener{Listener: socket}, grpc.NewServer()
-	healthv1.RegisterHealthServer(server, health.NewServer())
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	var pool Pool
-	defer pool.Close()
-	checkHealth := func(connection *grpc.ClientConn) error {
-		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
-		defer cancel()
-		_, err := healthv1.NewHealthClient(connection).Check(ctx, &healthv1.HealthCheckRequest{})
-		return err
-	}
-	address := socket.Addr().String()
-	testcheck.RequireNoError(t, pool.CallNode(address, checkHealth))
-	listener.generation.Add(1)
-	for deadline := time.Now().Add(time.Minute); pool.CallNode(address, checkHealth) != nil; {
-		if time.Now().After(deadline) {
-			t.Fatal("no call succeeded within timeout=1m of the stall")
+	nettest.RunInVirtualTime(t, func(t *testing.T) {
+		socket := nettest.OpenListener(t, "127.0.0.1:0")
+		listener, server := &stallingListener{Listener: socket}, grpc.NewServer()
+		healthv1.RegisterHealthServer(server, health.NewServer())
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		pool := Pool{Dial: nettest.DialAddress}
+		defer pool.Close()
+		checkHealth := func(connection *grpc.ClientConn) error {
+			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+			defer cancel()
+			_, err := healthv1.NewHealthClient(connection).Check(ctx, &healthv1.HealthCheckRequest{})
+			return err
 		}
-	}
+		address := socket.Addr().String()
+		testcheck.RequireNoError(t, pool.CallNode(address, checkHealth))
+		listener.generation.Add(1)
+		for deadline := time.Now().Add(time.Minute); pool.CallNode(address, checkHealth) != nil; {
+			if time.Now().After(deadline) {
+				t.Fatal("no call succeeded within timeout=1m of the stall")
+			}
+		}
+	})
 }

@@ -1,4 +1,4 @@
-// Package nettest has a load balancer and a DNS resolver for tests.
+// Package nettest has a load balancer, a DNS resolver and a network in virtual time for tests.
 package nettest
 
 import (
@@ -12,9 +12,15 @@ import (
 
 // OpenListener listens until the test ends. Without a call of Accept, it
 // behaves like a paused node: connections succeed and get no response.
-func OpenListener(t testing.TB, address string) net.Listener {
-	listener, err := net.Listen("tcp", address)
-	testcheck.RequireNoError(t, err)
+// In virtual time, it ignores address.
+func OpenListener(t testing.TB, address string) (listener net.Listener) {
+	if HasVirtualTime(t) {
+		listener = openMemoryListener()
+	} else {
+		var err error
+		listener, err = net.Listen("tcp", address)
+		testcheck.RequireNoError(t, err)
+	}
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
@@ -40,7 +46,7 @@ func balanceConnections(ctx context.Context, listener net.Listener, backends ...
 // ForwardConnection copies between socket and a new connection to address until one ends, and closes both.
 func ForwardConnection(socket net.Conn, address string) {
 	defer socket.Close()
-	backend, err := net.Dial("tcp", address)
+	backend, err := DialAddress(context.Background(), address)
 	if err != nil {
 		return
 	}
