@@ -59,7 +59,7 @@ func TestCallsThatWaitForALockAreNoBacklog(t *testing.T) {
 }
 
 func TestNodeServesABacklogProbe(t *testing.T) {
-	db := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{})
+	db := connectToCluster(t, servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}), Config{})
 	waitUntil(t, "a served probe", func() bool {
 		connection, err := db.pool.pickConnection(t.Context(), nil)
 		testcheck.RequireNoError(t, err)

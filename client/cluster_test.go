@@ -42,7 +42,7 @@ func joinValues(t *testing.T, rows iter.Seq2[Row, error]) string {
 }
 
 func TestBatchAppliesAllOrNothing(t *testing.T) {
-	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{}), t.Context()
+	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}), Config{}), t.Context()
 	number, text, absent, marker := makeSpreadKey(1, "n"), makeSpreadKey(4, "t"), makeSpreadKey(7, "a"), makeSpreadKey(9, "m")
 	result, err := db.CommitBatch(ctx, Add(number, 10).CreateIfAbsent(), Put(text, someValue), CheckAbsent(absent), Add(number, -3))
 	testcheck.RequireNoError(t, err)
@@ -80,7 +80,7 @@ func TestBatchAppliesAllOrNothing(t *testing.T) {
 }
 
 func TestTransactionReadsItsWritesAndRollsBack(t *testing.T) {
-	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{}), t.Context()
+	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}), Config{}), t.Context()
 	first, second, third := makeSpreadKey(1, "k"), makeSpreadKey(5, "k"), makeSpreadKey(9, "k")
 	testcheck.RequireNoError(t, dropValue(db.CommitBatch(ctx, Put(first, []byte("1")), Put(second, []byte("2")))))
 	for _, commits := range []bool{false, true} {
@@ -142,7 +142,7 @@ func TestLargestTransactionIsWrittenAndRead(t *testing.T) {
 		// The detector makes an event loop's copy of a scan page outlast the default.
 		config.SilenceTimeout = 20 * defaultSilenceTimeout
 	}
-	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), config), t.Context()
+	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}), config), t.Context()
 	const valueCount = parakvv1.MaxTransactionBytes/parakvv1.MaxValueBytes - 1
 	var keys [][]byte
 	var operations []Operation

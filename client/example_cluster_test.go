@@ -15,7 +15,7 @@ import (
 // and values, which alternate.
 func connectToExampleCluster(keysAndValues ...string) (db *client.DB, stop func()) {
 	ctx := context.Background()
-	cluster, err := servertest.Start(servertest.Options{})
+	cluster, err := servertest.Start(servertest.Options{ToleratesStalls: true})
 	if err != nil {
 		log.Panic(err)
 	}

@@ -100,7 +100,7 @@ func listPagedValues(t *testing.T, db *DB, prefix *ShardedPrefix, span Span, opt
 }
 
 func TestShardedPageTokenPinsItsTimestampAndDirection(t *testing.T) {
-	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{}), t.Context()
+	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}), Config{}), t.Context()
 	prefix := newTestPrefix(t, "log/", 4)
 	putRow := func(suffix string, value []byte) {
 		testcheck.RequireNoError(t, dropValue(db.CommitBatch(ctx, Put(prefix.MakeKey([]byte(suffix)), value))))
@@ -137,7 +137,7 @@ func TestShardedPageTokenPinsItsTimestampAndDirection(t *testing.T) {
 }
 
 func TestShardedScanInATransactionSeesItsWritesAndConflicts(t *testing.T) {
-	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{}), Config{}), t.Context()
+	db, ctx := connectToCluster(t, servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}), Config{}), t.Context()
 	prefix, txn := newTestPrefix(t, "log/", 8), beginTransaction(t, db)
 	testcheck.RequireNoError(t, txn.Put(ctx, prefix.MakeKey([]byte("b")), []byte("own")))
 	requireEqual(t, "values", joinValues(t, txn.ScanSharded(ctx, prefix, Span{}, ScanOptions{})), "own")

@@ -24,7 +24,7 @@ type dataShell struct {
 var variableFields = regexp.MustCompile(`(commit_timestamp|transaction_id)(=|":")[0-9a-f]+`)
 
 func startDataShell(t *testing.T) dataShell {
-	return dataShell{t, strings.Join(servertest.StartCluster(t, servertest.Options{}).Endpoints, ",")}
+	return dataShell{t, strings.Join(servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}).Endpoints, ",")}
 }
 
 func (s dataShell) runCommand(expected exitCode, stdin string, arguments ...string) (stdout, stderr string) {

@@ -52,7 +52,7 @@ func forwardMessages[Message any](receive func() (Message, error), send func(Mes
 func TestDataCommandsWorkThroughAGRPCLoadBalancer(t *testing.T) {
 	var pool adminclient.Pool
 	defer pool.Close()
-	backend, err := pool.GetConnection(servertest.StartCluster(t, servertest.Options{}).Endpoints[0])
+	backend, err := pool.GetConnection(servertest.StartCluster(t, servertest.Options{ToleratesStalls: true}).Endpoints[0])
 	testcheck.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)

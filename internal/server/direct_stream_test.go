@@ -129,7 +129,8 @@ func TestDirectStreamJoinsAFrameThatIsSplitAtAnyByte(t *testing.T) {
 }
 
 func TestDirectStreamRespondsToAFrameOfTheMaximumSize(t *testing.T) {
-	node, stream := connectSharedNode(t), openDirectStream(t, sharedCluster.Endpoints[0])
+	cluster := startDedicatedCluster(t)
+	node, stream := connectNode(t, cluster.Endpoints[0]), openDirectStream(t, cluster.Endpoints[0])
 	value := strings.Repeat("v", parakvv1.MaxMessageBytes-1000)
 	frame := stream.encodeFrame(node.makeBatchRequest(0, makePut([]byte("a"), value)))
 	value += value[:parakvv1.MaxMessageBytes+parakvv1.DirectFrameHeaderBytes-len(frame)]

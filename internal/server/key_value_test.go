@@ -185,7 +185,8 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 func getError[Response any](_ Response, err error) error { return err }
 
 func TestLimitsAreInclusiveAndNamedInErrors(t *testing.T) {
-	node, key := connectSharedNode(t), newKeyFactory()
+	cluster := startDedicatedCluster(t)
+	node, key := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
 	ctx := newTimeoutContext(t, conditionTimeout)
 	makePuts := func(count, bytesPerPut int) (operations []*parakvv1.Operation) {
 		for index := range count {
