@@ -118,6 +118,15 @@ var (
 	ReadExpired           = defineEvent("read_expired")
 )
 
+// Events of the change feed.
+var (
+	ChangeByteRead    = defineEvent("change_byte_read")
+	ChangeDelivered   = defineEvent("change_delivered")
+	ChangeFeedOpened  = defineEvent("change_feed_opened")
+	ChangeFeedExpired = defineEvent("change_feed_expired")
+	ChangeFeedStalled = defineEvent("change_feed_stalled")
+)
+
 // Events of handovers.
 var (
 	HandoverFrozen    = defineEvent("handover_frozen")

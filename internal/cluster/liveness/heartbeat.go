@@ -71,7 +71,7 @@ func (t *Tracker) iteratePeers() iter.Seq[*peer] {
 // SetDirectory must be called before Tick and after each change.
 func (t *Tracker) SetDirectory(d *directory.Directory) {
 	t.directory = d
-	maxRetention := max(d.Settings.HistoryRetention, d.Settings.OutcomeRetention)
+	maxRetention := max(d.Settings.HistoryRetention, d.Settings.OutcomeRetention, d.Settings.ChangeRetention)
 	for _, hold := range d.Maintenance.HistoryHolds {
 		maxRetention = max(maxRetention, hold.Duration)
 	}

@@ -33,6 +33,7 @@ const (
 	KindPrepareBatch
 	KindReleaseReservations
 	KindClockEcho
+	KindReadChanges
 )
 
 // Other messages to a replica.
@@ -74,6 +75,7 @@ const (
 	KindHandoverResult
 	KindBatchResult
 	KindClockProbe
+	KindChangesResult
 )
 
 // Messages to a coordinator or to the control loop.

@@ -33,7 +33,11 @@ func NewCollector(loop *Loop, checkpointer *Checkpointer, cache *DirectoryCache)
 }
 
 func getCollectionPeriod(settings *directory.Settings) time.Duration {
-	return min(max(min(settings.HistoryRetention, settings.OutcomeRetention)/2, minCollectionPeriod), maxCollectionPeriod)
+	retention := min(settings.HistoryRetention, settings.OutcomeRetention)
+	if settings.ChangeRetention != 0 {
+		retention = min(retention, settings.ChangeRetention)
+	}
+	return min(max(retention/2, minCollectionPeriod), maxCollectionPeriod)
 }
 
 // StartIfDue takes the horizons from cluster time, which one wrong wall
@@ -63,6 +67,7 @@ func (c *Collector) StartIfDue() {
 // startCollection requires a directory with all changes that were committed before now.
 func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
 	d, step := c.loop.Directory, c.loop.Liveness.GetClockStep()
+	c.loop.Store.ExpireChanges(d.GetChangeHorizon(now, step))
 	collection := c.loop.Store.StartCollection(
 		d.GetHistoryHorizon(now, step), d.GetOutcomeHorizon(step.DiscountTime(now, d.Settings.OutcomeRetention)))
 	var owners []mvcc.CompleteSpans

@@ -13,17 +13,18 @@ type Kind uint8
 
 // The kinds of commands.
 const (
-	KindDecide          Kind = 2
-	KindResolve         Kind = 3
-	KindCleanup         Kind = 4
-	KindUpdateDirectory Kind = 13
-	kindLockV1          Kind = 38
-	KindFence           Kind = 39
-	KindFreeze          Kind = 41
-	KindAdopt           Kind = 42
-	KindUnfreeze        Kind = 43
-	KindLock            Kind = 44
-	KindRaiseAdds       Kind = 45
+	KindDecide             Kind = 2
+	KindResolve            Kind = 3
+	KindCleanup            Kind = 4
+	KindUpdateDirectory    Kind = 13
+	kindLockV1             Kind = 38
+	KindFence              Kind = 39
+	KindFreeze             Kind = 41
+	KindAdopt              Kind = 42
+	KindUnfreeze           Kind = 43
+	KindLock               Kind = 44
+	KindRaiseAdds          Kind = 45
+	KindSetChangeRecording Kind = 50
 )
 
 func encodeCommand(command Command, c *codec.Codec) {

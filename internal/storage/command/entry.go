@@ -153,6 +153,8 @@ func (d *Decoder) DecodeCommand(data []byte) (command Command, byteCount int, er
 		command = &d.update
 	case KindRaiseAdds:
 		command = &RaiseAdds{}
+	case KindSetChangeRecording:
+		command = &SetChangeRecording{}
 	case KindFreeze:
 		command = &Freeze{}
 	case KindAdopt:

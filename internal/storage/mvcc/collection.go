@@ -118,6 +118,9 @@ func (s *Store) findExpiredBounds(layout *tableLayout) rowcodec.Bounds {
 		if expired := (rowcodec.Bounds{Lower: rowcodec.AllOutcomes.Lower, Upper: rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(plan.horizons.Outcome), nil)}); layout.hasTables(lowerTier, expired) {
 			return expired
 		}
+		if expired := plan.getExpiredChanges(); layout.hasTables(lowerTier, expired) {
+			return expired
+		}
 	}
 	return rowcodec.Bounds{}
 }

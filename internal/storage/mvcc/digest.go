@@ -25,8 +25,9 @@ func (s *Store) ComputeDigest(spans []kv.Span, horizons Horizons) ([]byte, error
 				return err
 			}
 			isOldestVisible := row.Space == rowcodec.KeyspaceVersion && row.Timestamp <= horizons.History
-			isExpired := row.Space == rowcodec.KeyspaceOutcome && row.Timestamp < horizons.Outcome
-			if !isExpired && findNextOwnOutcome(spans, row) == nil && (!isOldestVisible || len(value) > 0) {
+			isExpired := row.Space == rowcodec.KeyspaceOutcome && row.Timestamp < horizons.Outcome ||
+				row.Space == rowcodec.KeyspaceChange && row.Timestamp < horizons.Change
+			if !isExpired && findNextOwnRow(spans, row) == nil && (!isOldestVisible || len(value) > 0) {
 				digest.Write(rowcodec.AppendRow(nil, iterator.Key(), value))
 			}
 			if isOldestVisible {
@@ -37,7 +38,7 @@ func (s *Store) ComputeDigest(spans []kv.Span, horizons Horizons) ([]byte, error
 		}
 		return nil
 	}
-	for _, keys := range append(rowcodec.MakeVersionBounds(spans), rowcodec.AllOutcomes) {
+	for _, keys := range append(rowcodec.MakeVersionBounds(spans), rowcodec.AllOutcomes, rowcodec.AllChanges) {
 		if err := view.iterateBounds(keys, hashRows); err != nil {
 			return nil, err
 		}

@@ -31,7 +31,7 @@ type ExportSource struct {
 	IncompleteSpans kv.SpanSet
 }
 
-// Exporter reads versions and outcomes as of its creation.
+// Exporter reads versions, outcomes and changes as of its creation.
 type Exporter struct {
 	view   *storeView
 	spans  []kv.Span
@@ -55,6 +55,7 @@ func (s *Store) NewExporter(source ExportSource, since hlc.Timestamp) *Exporter 
 	e.header.horizons = s.GetHorizons()
 	outcomes := rowcodec.Bounds{Lower: rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(max(since, e.header.horizons.Outcome)), nil), Upper: rowcodec.AllOutcomes.Upper}
 	e.remaining = append([]rowcodec.Bounds{outcomes}, rowcodec.MakeVersionBounds(source.Spans)...)
+	e.remaining = append(e.remaining, rowcodec.MakeChangeBounds(max(since, e.header.horizons.Change), hlc.MaxTimestamp))
 	if deletion := e.header.horizons.Deletion; deletion != 0 && deletion >= since {
 		spans := kv.MakeSpanSet(source.Spans).RemoveSpans(source.IncompleteSpans)
 		e.unlisted, e.header.listedBelow = slices.Clone(spans.ListSpans()), min(deletion, source.Threshold)
@@ -101,7 +102,7 @@ func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) err
 		if err != nil {
 			return err
 		}
-		if next := findNextOwnOutcome(e.spans, row); next != nil {
+		if next := findNextOwnRow(e.spans, row); next != nil {
 			writer.skipCount++
 			valid = iterator.SeekGE(next)
 			continue
@@ -124,10 +125,10 @@ func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) err
 	return nil
 }
 
-// findNextOwnOutcome returns where to continue after an outcome outside spans,
+// findNextOwnRow returns where to continue after an outcome or a change outside spans,
 // and nil for any other row.
-func findNextOwnOutcome(spans []kv.Span, row rowcodec.RowKey) []byte {
-	if row.Space != rowcodec.KeyspaceOutcome {
+func findNextOwnRow(spans []kv.Span, row rowcodec.RowKey) []byte {
+	if row.Space == rowcodec.KeyspaceVersion {
 		return nil
 	}
 	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].Start, row.Key) > 0 })
@@ -135,9 +136,9 @@ func findNextOwnOutcome(spans []kv.Span, row rowcodec.RowKey) []byte {
 	case index > 0 && spans[index-1].Contains(row.Key):
 		return nil
 	case index < len(spans):
-		return rowcodec.AppendOutcomePrefix(nil, row.Period, spans[index].Start)
+		return rowcodec.AppendPeriodPrefix(nil, row.Space, row.Period, spans[index].Start)
 	default:
-		return rowcodec.AppendOutcomePrefix(nil, row.Period+1, nil)
+		return rowcodec.AppendPeriodPrefix(nil, row.Space, row.Period+1, nil)
 	}
 }
 

@@ -84,6 +84,9 @@ func (w *flushWriter) writeRowTables() error {
 	if err := w.writeTable(lowerTier, w.rows.SelectNoRows(), w.rows.ListClearedSpans(rowcodec.AllVersions)); err != nil {
 		return err
 	}
+	if err := w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.AllChanges), nil); err != nil {
+		return err
+	}
 	return w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.AllOutcomes), nil)
 }
 

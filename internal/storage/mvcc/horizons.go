@@ -28,6 +28,8 @@ type Horizons struct {
 	Outcome hlc.Timestamp
 	// Deletion is at or above every deletion that was collected.
 	Deletion hlc.Timestamp
+	// Change is the lowest timestamp whose change rows are certain not to have expired.
+	Change hlc.Timestamp
 }
 
 // Code implements codec.Value.
@@ -35,11 +37,18 @@ func (h *Horizons) Code(c *codec.Codec) {
 	codec.Uint(c, &h.History)
 	codec.Uint(c, &h.Outcome)
 	codec.Uint(c, &h.Deletion)
+	// The stored row of a format version below 7 ends here.
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		codec.Uint(c, &h.Change)
+	}
 }
 
 // Merge returns the higher of each horizon.
 func (h Horizons) Merge(other Horizons) Horizons {
-	return Horizons{History: max(h.History, other.History), Outcome: max(h.Outcome, other.Outcome), Deletion: max(h.Deletion, other.Deletion)}
+	return Horizons{
+		History: max(h.History, other.History), Outcome: max(h.Outcome, other.Outcome),
+		Deletion: max(h.Deletion, other.Deletion), Change: max(h.Change, other.Change),
+	}
 }
 
 type horizonState struct {

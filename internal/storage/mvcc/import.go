@@ -38,7 +38,7 @@ func (i *Import) Run() error {
 	for index := 0; index < len(items) && err == nil; index++ {
 		if item := &items[index]; item.list != nil {
 			err = i.deleteUnlistedKeys(item.list, header.listedBelow)
-		} else if rowcodec.Keyspace(item.key[0]) == rowcodec.KeyspaceOutcome || rowcodec.GetVersionTimestamp(item.key) >= i.since ||
+		} else if rowcodec.Keyspace(item.key[0]) != rowcodec.KeyspaceVersion || rowcodec.GetVersionTimestamp(item.key) >= i.since ||
 			i.IncompleteSpans.Contains(rowcodec.TrimPrefix(rowcodec.GetPrefix(item.key))) {
 			i.writer.PutRow(item.key, item.value)
 			err = i.writer.commitIfFull()

@@ -12,7 +12,7 @@ const (
 	// A steady state merges a key range of a tier once it has getRunsPerTier sorted runs.
 	minRunsPerTier = 16
 	maxRunsPerTier = 32
-	// runsPerOtherPartition is that depth for the metadata and the outcomes.
+	// runsPerOtherPartition is that depth for the metadata, the outcomes and the changes.
 	runsPerOtherPartition = 8
 	// minMergeHeight leaves a store with few tables alone.
 	minMergeHeight = 4
@@ -35,6 +35,7 @@ const (
 	outcomePartition
 	upperPartition
 	lowerPartition
+	changePartition
 	partitionCount
 )
 
@@ -43,6 +44,7 @@ var partitions = [partitionCount]partition{
 	outcomePartition:  {rowcodec.AllOutcomes, lowerTier},
 	upperPartition:    {rowcodec.AllVersions, upperTier},
 	lowerPartition:    {rowcodec.AllVersions, lowerTier},
+	changePartition:   {rowcodec.AllChanges, lowerTier},
 }
 
 // getRunsPerTier grows with the store. With N runs per tier, the lower tier is rewritten once in

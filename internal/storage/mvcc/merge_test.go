@@ -243,7 +243,7 @@ func TestStoreOfFormatVersion2IsMergedAndCollected(t *testing.T) {
 		return db.Set(rowcodec.AppendVersionKey(nil, []byte(key), makeTimestamp(seconds)), rowcodec.AppendVersionValue(nil, makeVersion(0, "value")), pebble.NoSync)
 	}
 	requireNoError(t, errors.Join(
-		db.Set(formatVersionKey, []byte{minFormatVersion}, pebble.NoSync), db.Set(rowcodec.AppendPrefix(nil, rowcodec.KeyspaceMarker, []byte("12345678a")), nil, pebble.NoSync),
+		db.Set(formatVersionKey, []byte{minFormatVersion}, pebble.NoSync), db.Set(rowcodec.AppendPrefix(nil, rowcodec.KeyspaceChange, []byte("12345678a")), nil, pebble.NoSync),
 		putVersion("a", 1), putVersion("a", 2), putVersion("collected", 1), db.Flush(),
 		db.Delete(rowcodec.AppendVersionKey(nil, []byte("collected"), makeTimestamp(1)), pebble.NoSync), putVersion("z", 1), db.Flush(), db.Close()))
 

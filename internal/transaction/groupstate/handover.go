@@ -25,6 +25,8 @@ type Ownership struct {
 	// LossBeforeGainID was LossID at the latest gain. A key that the group served
 	// before that loss may have been in another group since.
 	LossBeforeGainID kv.HandoverID
+	// Recording says which versions of the spans have change rows.
+	Recording ChangeRecording
 }
 
 // Frozen is a handover that the source has offered. It is immutable.
@@ -62,9 +64,32 @@ func (o *Ownership) code(c *codec.Codec) {
 		c.Bytes(&frozen.HandoverState)
 		codec.Fixed(c, &frozen.completeTimestamp)
 	})
-	c.Bool(&o.IsLastAccepted)
+	o.codeFlags(c)
 	for _, id := range [...]*kv.HandoverID{&o.LastID, &o.LossID, &o.GainID, &o.LossBeforeGainID} {
 		codec.Uint(c, id)
+	}
+}
+
+// codeFlags codes the byte that was only IsLastAccepted in earlier formats, and the optional fields that it announces.
+func (o *Ownership) codeFlags(c *codec.Codec) {
+	const flagAccepted, flagRecording = 1, 2
+	var flags uint8
+	if o.IsLastAccepted {
+		flags |= flagAccepted
+	}
+	if o.Recording.IsEnabled() {
+		flags |= flagRecording
+	}
+	c.Byte(&flags)
+	if flags > flagAccepted|flagRecording {
+		c.Fail("ownership has unknown flags=%#x", flags)
+	}
+	if c.IsDecoding() {
+		o.IsLastAccepted = flags&flagAccepted != 0
+	}
+	if flags&flagRecording != 0 {
+		codec.Fixed(c, &o.Recording.Start)
+		codec.Uint(c, &o.Recording.DirectoryVersion)
 	}
 }
 
@@ -135,6 +160,7 @@ func (s *State) applyUnfreeze(unfreeze *command.Unfreeze) error {
 func (s *State) newHandoverState(spans kv.SpanSet) *State {
 	handoverState := New(s.Workspace)
 	handoverState.threshold, handoverState.fences, handoverState.ownership.Spans = s.threshold, s.fences, spans
+	handoverState.ownership.Recording = s.ownership.Recording
 	return handoverState
 }
 
@@ -246,6 +272,7 @@ func (s *State) mergeHandoverState(encoded []byte, provideBases func(handoverSta
 	if s.missingRows != nil {
 		provideBases(handoverState)
 	}
+	s.mergeChangeRecording(handoverState)
 	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), handoverState.ownership.Spans.ListSpans())))
 	s.threshold = max(s.threshold, handoverState.threshold)
 	for id := range handoverState.fences.IterateIDs() {

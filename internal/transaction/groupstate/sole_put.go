@@ -6,7 +6,6 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
 // solePut locates the key and value in an encoded Lock whose only write is a put, so that its
@@ -33,11 +32,7 @@ func findSolePut(encoded []byte, write *kv.Write) solePut {
 
 func (p solePut) isSet() bool { return p.keyEnd > 0 }
 
-func (p solePut) storeVersion(session *mvcc.Session, encoded []byte, commitTimestamp hlc.Timestamp) {
+func (p solePut) storeVersion(s *State, encoded []byte, commitTimestamp hlc.Timestamp) {
 	key, version := encoded[p.keyStart:p.keyEnd], kv.Version{Timestamp: commitTimestamp, Exists: true, Value: encoded[p.valueStart:p.valueEnd]}
-	if p.isInsertion {
-		session.Insert(key, version)
-	} else {
-		session.Put(key, version)
-	}
+	s.storeVersion(key, version, p.isInsertion)
 }

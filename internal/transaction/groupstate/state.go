@@ -173,6 +173,8 @@ func (s *State) applyCommand(decoded command.Command, encoded []byte) error {
 		if decoded.Version == s.directoryChanges.GetVersion()+1 {
 			s.directoryChanges.AppendChange(bytes.Clone(decoded.Change))
 		}
+	case *command.SetChangeRecording:
+		s.applyChangeRecording(decoded)
 	case *command.Freeze:
 		s.applyFreeze(decoded)
 	case *command.Adopt:
@@ -244,7 +246,7 @@ func (s *State) resolve(id kv.TransactionID, commitTimestamp hlc.Timestamp) {
 		s.removePendingAdd(e.soleCounter, e.minLockTimestamp)
 	case e.solePut.isSet():
 		if commitTimestamp != 0 {
-			e.solePut.storeVersion(s.session, e.firstLock, commitTimestamp)
+			e.solePut.storeVersion(s, e.firstLock, commitTimestamp)
 		}
 	case e.firstLock != nil:
 		lock := decodeStored(&s.storedDecoder, e.firstLock).(*command.Lock)
@@ -296,11 +298,7 @@ func (s *State) commitWrites(lock *command.Lock, commitTimestamp hlc.Timestamp, 
 
 func (s *State) storeWrite(write *kv.Write, commitTimestamp hlc.Timestamp) {
 	version := kv.Version{Timestamp: commitTimestamp, Exists: write.Effect == kv.EffectPut, Value: write.Value, OriginalTimestamp: write.OriginalTimestamp}
-	if write.IsInsertion() {
-		s.session.Insert(write.Key, version)
-	} else {
-		s.session.Put(write.Key, version)
-	}
+	s.storeVersion(write.Key, version, write.IsInsertion())
 }
 
 // GetThreshold returns a timestamp at or above all that the state contains.

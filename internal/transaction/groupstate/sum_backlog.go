@@ -107,7 +107,7 @@ func (s *State) storeFinalSums(k *counter, maxCount int) {
 				continue
 			}
 			k.base = s.getBase(k.key, k) + d.amount
-			s.session.Put(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)})
+			s.storeVersion(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)}, false)
 		}
 		k.deltas.removeFirstDeltas(len(deltas))
 		if s.storedSumCount += len(deltas); s.storedSumCount > s.GetForcedSumLimit() {

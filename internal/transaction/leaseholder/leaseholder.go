@@ -107,6 +107,8 @@ type Leaseholder struct {
 
 	handoverState
 	writeUsage
+	// isRecordingProposed is set while a SetChangeRecording is not applied.
+	isRecordingProposed bool
 	// criticalDiskDeadline is when Prepares stop waiting for a critical disk, or for a majority without a full one, or zero.
 	criticalDiskDeadline time.Duration
 }
@@ -160,6 +162,8 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 		l.handleRead(body, body.Reader, caller)
 	case *wire.ReadClock:
 		l.handleRead(body, body.Reader, caller)
+	case *wire.ReadChanges:
+		l.handleReadChanges(body, caller)
 	case *wire.ReleaseReservations:
 		l.releaseReservations(body.ID)
 		l.Context.Respond(caller, &wire.Done{})

@@ -64,7 +64,7 @@ func (l *Leaseholder) HandleStale(stale *wire.Stale) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (l *Leaseholder) IsIdle() bool {
-	return len(l.participantOrder) == 0 && len(l.waiting) == 0 && len(l.held) == 0 && !l.state.HasSumBacklog()
+	return len(l.participantOrder) == 0 && len(l.waiting) == 0 && len(l.held) == 0 && !l.state.HasSumBacklog() && !l.isRecordingOutdated()
 }
 
 // Tick expires waiting requests and checks the coordinators of old transactions.
@@ -79,6 +79,7 @@ func (l *Leaseholder) Tick() {
 		return
 	}
 	l.markEntryDue()
+	l.proposeRecordingIfDue()
 	l.expireHeldRequests()
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool {
 		switch {

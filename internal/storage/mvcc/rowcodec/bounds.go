@@ -49,7 +49,10 @@ var (
 	AllMetadata = Bounds{AllKeyLogRows.Lower, AllOutcomes.Lower}
 	AllOutcomes = MakeBounds(KeyspaceOutcome, kv.Span{})
 	AllVersions = MakeBounds(KeyspaceVersion, kv.Span{})
-	AllMarkers  = MakeBounds(KeyspaceMarker, kv.Span{})
+	AllChanges  = Bounds{AllVersions.Upper, AppendChangePrefix(nil, endChangePeriod, nil)}
+	// AllMarkers has rows only in a store of format version 2, until the first merge. Their keys
+	// start with a timestamp, which sorts above every change period from the year 1979 on.
+	AllMarkers = Bounds{AllChanges.Upper, AppendPrefix(nil, KeyspaceChange+1, nil)}
 )
 
 // MakeVersionBounds returns the bounds of the versions of spans.

@@ -80,7 +80,7 @@ func FuzzDecodeRowKey(f *testing.F) {
 		expected := AppendVersionKey(nil, row.Key, row.Timestamp)
 		if row.Space == KeyspaceOutcome {
 			nonce := binary.BigEndian.Uint64(encoded[len(encoded)-9:])
-			expected = AppendOutcomeKey(nil, row.Period, row.Key, kv.TransactionID{Deadline: row.Timestamp, Nonce: nonce})
+			expected = AppendOutcomeKey(nil, OutcomePeriod(row.Period), row.Key, kv.TransactionID{Deadline: row.Timestamp, Nonce: nonce})
 		}
 		requireEqualBytes(t, "encoded", encoded, expected)
 	})

@@ -41,8 +41,8 @@ const (
 	KeyspaceMetadata
 	KeyspaceOutcome
 	KeyspaceVersion
-	// KeyspaceMarker has rows only in a store of format version 2, until the first merge.
-	KeyspaceMarker
+	// KeyspaceChange has the rows of the change feed (change.go), and above them AllMarkers.
+	KeyspaceChange
 	// KeyspaceUpperVersion stores the versions of the upper tier (mvcc/tier.go).
 	KeyspaceUpperVersion
 )
@@ -74,8 +74,13 @@ func RoundDownToPeriod(timestamp hlc.Timestamp, period time.Duration) hlc.Timest
 }
 
 func AppendOutcomePrefix(buffer []byte, period OutcomePeriod, recordKey []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(KeyspaceOutcome), byte(period>>32)), uint32(period))
-	return append(append(buffer, recordKey...), 0)
+	return AppendPeriodPrefix(buffer, KeyspaceOutcome, uint64(period), recordKey)
+}
+
+// AppendPeriodPrefix is AppendPrefix for outcomes and changes, which sort by a period first.
+func AppendPeriodPrefix(buffer []byte, space Keyspace, period uint64, key []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(space), byte(period>>32)), uint32(period))
+	return append(append(buffer, key...), 0)
 }
 
 func AppendOutcomeKey(buffer []byte, period OutcomePeriod, recordKey []byte, id kv.TransactionID) []byte {
@@ -84,18 +89,18 @@ func AppendOutcomeKey(buffer []byte, period OutcomePeriod, recordKey []byte, id 
 	return append(binary.BigEndian.AppendUint64(buffer, id.Nonce), OutcomeSuffixBytes)
 }
 
-// RowKey is the decoded Pebble key of a version or an outcome.
+// RowKey is the decoded Pebble key of a version, of its change row, or of an outcome.
 type RowKey struct {
 	Space Keyspace
 	// Key is the key of a version or the record key of an outcome.
 	Key []byte
 	// Timestamp is the timestamp of a version or the deadline of an outcome.
 	Timestamp hlc.Timestamp
-	// Period is set for an outcome.
-	Period OutcomePeriod
+	// Period is set for an outcome or a change.
+	Period uint64
 }
 
-// DecodeRowKey parses the Pebble key of a version or an outcome. The result
+// DecodeRowKey parses the Pebble key of a version, a change or an outcome. The result
 // aliases encoded.
 func DecodeRowKey(encoded []byte) (RowKey, error) {
 	if len(encoded) == 0 {
@@ -108,8 +113,10 @@ func DecodeRowKey(encoded []byte) (RowKey, error) {
 		suffixBytes = VersionSuffixBytes
 	case KeyspaceOutcome:
 		periodBytes, suffixBytes = outcomePeriodBytes, OutcomeSuffixBytes
+	case KeyspaceChange:
+		periodBytes, suffixBytes = outcomePeriodBytes, VersionSuffixBytes
 	default:
-		return RowKey{}, fmt.Errorf("%w: keyspace=%d holds no versions or outcomes", ErrCorrupt, space)
+		return RowKey{}, fmt.Errorf("%w: keyspace=%d holds no versions, outcomes or changes", ErrCorrupt, space)
 	}
 	prefixBytes := len(encoded) - suffixBytes
 	if keyBytes := prefixBytes - prefixOverheadBytes - periodBytes; keyBytes > parakvv1.MaxKeyBytes {
@@ -120,8 +127,8 @@ func DecodeRowKey(encoded []byte) (RowKey, error) {
 	}
 	timestamp := hlc.Timestamp(^binary.BigEndian.Uint64(encoded[prefixBytes:]))
 	row := RowKey{Space: space, Key: TrimPrefix(encoded[:prefixBytes])[periodBytes:], Timestamp: timestamp}
-	if space == KeyspaceOutcome {
-		row.Period = OutcomePeriod(encoded[1])<<32 | OutcomePeriod(binary.BigEndian.Uint32(encoded[2:]))
+	if periodBytes > 0 {
+		row.Period = uint64(encoded[1])<<32 | uint64(binary.BigEndian.Uint32(encoded[2:]))
 	}
 	return row, nil
 }

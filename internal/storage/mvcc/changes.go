@@ -1,0 +1,100 @@
+package mvcc
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
+
+// PutChange writes the change row of a version. It must share a batch with that version.
+// Like outcomes, change rows stay after ClearSpans, until they expire.
+func (s *Session) PutChange(key []byte, version kv.Version) {
+	s.keyBuffer = rowcodec.AppendChangeKey(s.keyBuffer[:0], key, version.Timestamp)
+	s.valueBuffer = rowcodec.AppendVersionValue(s.valueBuffer[:0], version)
+	s.batch.PutRow(s.keyBuffer, s.valueBuffer)
+}
+
+// ExpireChanges lets the next Collection remove the change rows below horizon.
+func (s *Store) ExpireChanges(horizon hlc.Timestamp) { s.raiseHorizons(Horizons{Change: horizon}) }
+
+func (p *collectionPlan) getExpiredChanges() rowcodec.Bounds {
+	return rowcodec.Bounds{Lower: rowcodec.AllChanges.Lower, Upper: rowcodec.AppendChangePrefix(nil, rowcodec.GetChangePeriod(p.horizons.Change), nil)}
+}
+
+// ChangeQuery selects the changes of Spans above After, up to and including Through.
+type ChangeQuery struct {
+	// Spans are sorted and disjoint.
+	Spans          []kv.Span
+	After, Through hlc.Timestamp
+	// MaxBytes ends the page after the transaction that reaches it.
+	MaxBytes int
+	// Unstored are further changes for the page, which the store may have too.
+	Unstored []kv.Change
+}
+
+// ChangePage has all changes of a query up to and including Through.
+type ChangePage struct {
+	// Encoded is a sequence of kv.Change, sorted by timestamp and then by key.
+	Encoded []byte
+	Through hlc.Timestamp
+}
+
+// ChangeReader reads change rows on any goroutine.
+type ChangeReader struct{ store *Store }
+
+// NewChangeReader returns a reader that sees all writes of the session so far.
+func (s *Session) NewChangeReader() ChangeReader {
+	s.commitWrites()
+	return ChangeReader{store: s.store}
+}
+
+// ReadPage may wait for the disk. The caller checks Horizons.Change afterwards.
+func (r ChangeReader) ReadPage(query ChangeQuery) (ChangePage, error) {
+	builder := newChangePageBuilder(query.Through, query.MaxBytes)
+	defer builder.releaseBuffers()
+	for _, change := range query.Unstored {
+		builder.addChange(change)
+	}
+	view := r.store.openView()
+	defer view.closeView()
+	err := view.iterateBounds(rowcodec.MakeChangeBounds(query.After+1, query.Through), func(iterator *mergedIterator) error {
+		return collectChanges(iterator, &query, builder)
+	})
+	return builder.finishPage(), err
+}
+
+// collectChanges reads whole periods, because any row of a period may have its lowest timestamp.
+func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *changePageBuilder) error {
+	period, skipCount := rowcodec.GetChangePeriod(query.After+1), 0
+	for valid := iterator.First(); valid; {
+		row, err := rowcodec.DecodeRowKey(iterator.Key())
+		if err != nil {
+			return err
+		}
+		if next := rowcodec.ChangePeriod(row.Period); next > period {
+			period = next
+			if builder.isFull() || skipCount >= maxSkipsPerChunk {
+				builder.through = min(builder.through, period.GetStart()-1)
+				return nil
+			}
+		}
+		if next := findNextOwnRow(query.Spans, row); next != nil {
+			skipCount++
+			valid = iterator.SeekGE(next)
+			continue
+		}
+		if row.Timestamp > query.After {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			version, err := rowcodec.DecodeVersion(row.Timestamp, value)
+			if err != nil {
+				return err
+			}
+			builder.addChange(kv.Change{Timestamp: row.Timestamp, Key: row.Key, Value: version.Value, IsDeleted: !version.Exists})
+		}
+		valid = iterator.Next()
+	}
+	return nil
+}

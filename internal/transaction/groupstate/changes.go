@@ -1,0 +1,110 @@
+package groupstate
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// ChangeRecording says whether a group writes change rows. Only log entries change it, so all
+// replicas write the same rows, whenever their nodes learn of the setting.
+type ChangeRecording struct {
+	// Start is zero while recording is off. Otherwise every stored version above it has a change row.
+	Start hlc.Timestamp
+	// DirectoryVersion is that of the command that began the recording.
+	DirectoryVersion uint64
+}
+
+// IsEnabled reports whether new versions get change rows.
+func (r ChangeRecording) IsEnabled() bool { return r.Start != 0 }
+
+// storeVersion is the only function that writes versions. isInsertion is as in mvcc.Session.Insert.
+func (s *State) storeVersion(key []byte, version kv.Version, isInsertion bool) {
+	if isInsertion {
+		s.session.Insert(key, version)
+	} else {
+		s.session.Put(key, version)
+	}
+	if s.ownership.Recording.IsEnabled() {
+		s.session.PutChange(key, version)
+	}
+}
+
+// getLastUnrecorded returns a positive timestamp at or above every stored version without a change row.
+func (s *State) getLastUnrecorded() hlc.Timestamp {
+	return cmp.Or(s.ownership.Recording.Start, s.threshold, 1)
+}
+
+func (s *State) applyChangeRecording(set *command.SetChangeRecording) {
+	var next ChangeRecording
+	if set.IsEnabled {
+		next = ChangeRecording{Start: s.getLastUnrecorded(), DirectoryVersion: set.DirectoryVersion}
+	}
+	s.ownership.Recording = next
+}
+
+// mergeChangeRecording precedes the addition of the spans of handoverState. A group without
+// keys continues the source's recording, so a handover to a new group leaves no gap.
+func (s *State) mergeChangeRecording(handoverState *State) {
+	own := &s.ownership.Recording
+	if len(s.ownership.ListStoredSpans()) == 0 {
+		*own = handoverState.ownership.Recording
+	} else if own.IsEnabled() {
+		own.Start = max(own.Start, handoverState.getLastUnrecorded())
+	}
+}
+
+// PrepareChangeQuery adds the sums that are still deltas in memory to query, and returns a reader for it.
+// No pending add may be able to commit up to query.Through, so those sums are final. It lowers query.Through
+// as far as needed to add only about a piece of them.
+func (s *State) PrepareChangeQuery(query *mvcc.ChangeQuery) mvcc.ChangeReader {
+	var counters []*counter
+	spans := kv.MakeSpanSet(query.Spans)
+	s.counters.unstored.Scan(func(_ string, k *counter) bool {
+		if k.deltas.getFirstTimestamp() <= query.Through && k.deltas.getLastTimestamp() > query.After && spans.Contains(k.key) {
+			counters = append(counters, k)
+		}
+		return true
+	})
+	for _, k := range counters {
+		s.addUnstoredSums(query, k, s.getPieceSumCount()/len(counters)+1)
+	}
+	return s.session.NewChangeReader()
+}
+
+func (s *State) addUnstoredSums(query *mvcc.ChangeQuery, k *counter, remainingCount int) {
+	key, base := bytes.Clone(k.key), s.getBase(k.key, k)
+	for timestamp, sum := range k.deltas.iterateSumsAfter(query.After) {
+		if timestamp > query.Through || remainingCount == 0 {
+			query.Through = min(query.Through, timestamp-1)
+			return
+		}
+		remainingCount--
+		query.Unstored = append(query.Unstored, kv.Change{Timestamp: timestamp, Key: key, Value: kv.FormatInteger(base + sum)})
+	}
+}
+
+// iterateSumsAfter yields the timestamp of each delta above after, with the sum of all deltas through it.
+func (l *deltaList) iterateSumsAfter(after hlc.Timestamp) iter.Seq2[hlc.Timestamp, int64] {
+	return func(yield func(hlc.Timestamp, int64) bool) {
+		var sum int64
+		for _, chunk := range append(slices.Clip(l.chunks), makeDeltaChunk(l.tail)) {
+			if chunk.deltas[len(chunk.deltas)-1].timestamp <= after {
+				sum += chunk.sum
+				continue
+			}
+			for _, d := range chunk.deltas {
+				sum += d.amount
+				if d.timestamp > after && !yield(d.timestamp, sum) {
+					return
+				}
+			}
+		}
+	}
+}

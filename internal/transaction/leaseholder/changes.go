@@ -1,0 +1,113 @@
+package leaseholder
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+)
+
+// openWriterPushAge is how far an open transaction may hold back the change feed before its commit timestamp is raised.
+const openWriterPushAge = 50 * time.Millisecond
+
+// isRecordingOutdated reports whether the group's recording of changes differs from the setting. A
+// directory from before the start of the recording does not stop it, which would leave a gap.
+func (l *Leaseholder) isRecordingOutdated() bool {
+	d, ownership := l.Context.Directory, l.state.GetOwnership()
+	if ownership.Recording.IsEnabled() {
+		return d.Settings.ChangeRetention == 0 && d.Version > ownership.Recording.DirectoryVersion
+	}
+	return d.Settings.ChangeRetention != 0 && ownership.Spans.CountSpans() > 0
+}
+
+// proposeRecordingIfDue requires the lease.
+func (l *Leaseholder) proposeRecordingIfDue() {
+	if l.isRecordingProposed || l.isHandoverProposed || !l.isRecordingOutdated() {
+		return
+	}
+	d := l.Context.Directory
+	l.Flush()
+	l.entry.AddCommand(&command.SetChangeRecording{IsEnabled: d.Settings.ChangeRetention != 0, DirectoryVersion: d.Version})
+	l.isRecordingProposed = true
+	l.next.onApplied = append(l.next.onApplied, func(time.Duration) { l.isRecordingProposed = false })
+	l.Flush()
+}
+
+// handleReadChanges chooses the interval on the loop, and reads its rows in the background.
+func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventloop.Caller) {
+	ownership, now := l.state.GetOwnership(), l.Context.Clock.Now()
+	if !l.replica.HasLease(now) {
+		l.Context.Respond(caller, &wire.Redirect{})
+		return
+	}
+	if request.Generation < ownership.GetGeneration() {
+		l.Context.Respond(caller, &wire.Moved{Generation: ownership.GetGeneration()})
+		return
+	}
+	result := &wire.ChangesResult{Horizon: ownership.Recording.Start}
+	// The locks of frozen spans have left the lock table, and the target may already commit there.
+	hasAllKeys := request.Generation == ownership.GetGeneration() && !slices.ContainsFunc(l.frozenSpans.ListSpans(), request.Spans.Overlaps)
+	if hasAllKeys && ownership.Recording.IsEnabled() {
+		l.findResolvedTimestamp(request.Spans, now, result)
+	}
+	if result.Resolved <= request.After {
+		l.respondWithChanges(caller, request.After, result)
+		return
+	}
+	query, ownedSpans := mvcc.ChangeQuery{Spans: request.Spans.ListSpans(), After: request.After, Through: result.Resolved, MaxBytes: int(request.MaxBytes)}, ownership.Spans
+	reader := l.state.PrepareChangeQuery(&query)
+	var page mvcc.ChangePage
+	var err error
+	l.Context.RunInBackground(func() {
+		query.Spans, _ = ownedSpans.Partition(query.Spans)
+		page, err = reader.ReadPage(query)
+	}, func() {
+		if err != nil {
+			panic(err) // As in a Session, a *mvcc.StorageError stops the loop.
+		}
+		if page.Through < result.Resolved {
+			result = &wire.ChangesResult{Horizon: result.Horizon, Resolved: page.Through, HasMore: true}
+		}
+		result.Changes = page.Encoded
+		l.respondWithChanges(caller, query.After, result)
+	})
+}
+
+// respondWithChanges follows the read, because the store's horizon rises concurrently.
+func (l *Leaseholder) respondWithChanges(caller eventloop.Caller, after hlc.Timestamp, result *wire.ChangesResult) {
+	if result.Horizon != 0 {
+		result.Horizon = max(result.Horizon, l.state.GetHorizons().Change, l.Context.Directory.Maintenance.HistoryStart)
+	}
+	if after < result.Horizon {
+		result = &wire.ChangesResult{Horizon: result.Horizon}
+	}
+	l.Context.Metrics.Add(metrics.ChangeByteRead, uint64(len(result.Changes)))
+	l.Context.Respond(caller, result)
+}
+
+// findResolvedTimestamp sets result.Resolved to a timestamp through which all commits in spans are applied. A lock stays in
+// the table from its proposal until its resolution is applied, and any later one is above now, also at a later leaseholder.
+func (l *Leaseholder) findResolvedTimestamp(spans kv.SpanSet, now hlc.Timestamp, result *wire.ChangesResult) {
+	result.Resolved = now
+	for _, p := range l.participantOrder {
+		key, lowest := p.FindLowestCommit(spans)
+		if key == nil {
+			continue
+		}
+		lowest = max(lowest, p.commitTimestamp)
+		if lowest <= result.Resolved {
+			result.Resolved, result.BlockingKey, result.BlockingID = lowest-1, key, p.Transaction.ID
+		}
+		if !p.isStaged && !p.resolving && p.commitTimestamp == 0 && now.Sub(lowest) >= openWriterPushAge {
+			l.sendToCoordinator(p.participant, wire.Push{ID: p.Transaction.ID, IsAwaited: true, ReadTimestamp: now})
+		}
+	}
+	result.BlockingKey = bytes.Clone(result.BlockingKey)
+}
