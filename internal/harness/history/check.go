@@ -40,12 +40,14 @@ const (
 	KindDependency Kind = "dependency"
 	// KindLinearizability is a key whose reads and writes have no linearization.
 	KindLinearizability Kind = "linearizability"
+	// KindFeed is a change feed that differs from the committed transactions.
+	KindFeed Kind = "feed"
 )
 
 // Violation is one broken guarantee.
 type Violation struct {
 	Kind Kind
-	// TransactionIndex is an index in History.Transactions.
+	// TransactionIndex is an index in History.Transactions, or -1 for a transaction that only a feed has.
 	TransactionIndex int
 	Message          string
 }
@@ -115,6 +117,9 @@ func Check(history History) *Report {
 	c.keys = newKeyIndex(c.transactions)
 	c.resolveOutcomes(history.OutcomeRetention)
 	c.runConcurrently((*checker).checkReplay, (*checker).checkFreshness, (*checker).checkBalances, (*checker).checkDependencies, (*checker).checkLinearizability)
+	for _, feed := range history.Feeds {
+		c.checkFeed(feed)
+	}
 	return &c.report
 }
 

@@ -12,6 +12,8 @@ type History struct {
 	// OutcomeRetention is the time from a transaction's invocation during which
 	// GetOutcome must not report that it expired.
 	OutcomeRetention time.Duration
+	// Feeds are what the consumers of the change feed received.
+	Feeds []*Feed
 }
 
 // Transaction is one attempt of a batch or interactive transaction. A read or

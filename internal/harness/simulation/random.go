@@ -16,6 +16,8 @@ const (
 	streamLayoutScenario
 	streamLayoutChanges
 	streamOperator
+	streamFeedScenario
+	streamFeedConsumers
 )
 
 type random struct{ *rand.Rand }

@@ -36,6 +36,9 @@ type run struct {
 	workload *workload
 	// operatorRandom selects the changes of settings and the steps of an upgrade.
 	operatorRandom random
+	// feeds has the current feed of each of feedConsumers, and those that a gap has ended.
+	feedConsumers []*feedConsumer
+	feeds         []*history.Feed
 }
 
 // Run executes the scenario of the seed and returns the first broken guarantee
@@ -72,6 +75,7 @@ func (r *run) executePhases() error {
 	if err := r.cluster.WaitUntilConverged(startupTimeout); err != nil {
 		return fmt.Errorf("start: %w", err)
 	}
+	r.startFeedConsumers()
 	if err := r.runClient(clientTimeout, (*client).openAccounts); err != nil {
 		return fmt.Errorf("open accounts: %w", err)
 	}
@@ -102,6 +106,9 @@ func (r *run) executePhases() error {
 	}
 	if err := r.runClient(clientTimeout, (*client).auditStore); err != nil {
 		return fmt.Errorf("final audit: %w", err)
+	}
+	if err := r.finishFeedConsumers(); err != nil {
+		return err
 	}
 	return r.cluster.WaitUntilConverged(convergenceTimeout)
 }
@@ -205,7 +212,7 @@ func (r *run) awaitClients() error {
 }
 
 func (r *run) checkHistory() error {
-	var recorded history.History
+	recorded := history.History{Feeds: r.feeds}
 	if !r.scenario.permitsExpiry() {
 		recorded.OutcomeRetention = r.cluster.Directory.Settings.OutcomeRetention
 	}

@@ -42,6 +42,7 @@ type scenario struct {
 	// actionNames repeats a name to raise its probability.
 	actionNames         []string
 	twoRoundProbability float64
+	feedMode            feedMode
 }
 
 func generateScenario(seed uint64) *scenario {
@@ -89,6 +90,7 @@ func generateScenario(seed uint64) *scenario {
 		s.config.Settings.OutcomeRetention = r.sampleDuration(200*time.Millisecond, 3*time.Second)
 	}
 	s.samplePlacement(r)
+	s.sampleFeedMode(newRandom(seed, streamFeedScenario))
 	s.config.ForcesPreloads = r.sampleChance(0.15)
 	s.config.AlternatesShardMerge = seed%3 == 0
 	if r.sampleChance(0.5) {

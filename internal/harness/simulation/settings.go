@@ -43,6 +43,9 @@ func (r *run) proposeRandomSettings() {
 		settings.HistoryRetention = initial.HistoryRetention * sampleFactor()
 		settings.OutcomeRetention = initial.OutcomeRetention * sampleFactor()
 		settings.ChangeRetention = initial.ChangeRetention * sampleFactor()
+		if r.scenario.feedMode == feedToggled && random.sampleChance(0.4) {
+			settings.ChangeRetention = 0
+		}
 		settings.RepairDelay = initial.RepairDelay * sampleElement[time.Duration](random, 1, 2)
 		settings.MaxBlockingTime = initial.MaxBlockingTime / sampleElement[time.Duration](random, 1, 2, 8)
 	}, func(err error) {

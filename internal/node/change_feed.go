@@ -1,0 +1,34 @@
+package node
+
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/changefeed"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+// changeReadTimeout covers a failover and one repetition of a lost request.
+const changeReadTimeout = 5 * time.Second
+
+// CheckChangeFeedStart is changefeed.CheckStart with the node's directory and clock.
+func (n *Node) CheckChangeFeedStart(after hlc.Timestamp) *parakvv1.Error {
+	if !n.IsReady() {
+		return n.newNotReadyError()
+	}
+	return changefeed.CheckStart(n.GetDirectory(), after, n.clock.Peek(), n.liveness.GetClockStep())
+}
+
+// SendChangeRead calls done on a loop, with the response for changefeed.Merger.HandleResult. Any goroutine may call it.
+func (n *Node) SendChangeRead(read *changefeed.Read, done func(wire.Message)) {
+	s := n.getShard(read.Group)
+	s.post(func() {
+		if int(read.Group) >= len(s.context.Directory.Groups) {
+			done(&router.Moved{}) // The loop has yet to observe the caller's directory.
+			return
+		}
+		s.router.Call(read.Group, &read.Request, s.context.Now+changeReadTimeout, done)
+	})
+}

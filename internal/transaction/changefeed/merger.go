@@ -1,0 +1,154 @@
+package changefeed
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
+)
+
+const (
+	// A feed that has caught up reads all groups at the same instants, minPollInterval
+	// apart. With very many groups, it waits pollTimePerGroup for each.
+	minPollInterval  = 50 * time.Millisecond
+	pollTimePerGroup = 250 * time.Microsecond
+	// The reads of all groups together ask for at most requestedPieceCount pieces.
+	requestedPieceCount = 32
+	// heartbeatInterval spaces the responses of a feed without progress.
+	heartbeatInterval = 500 * time.Millisecond
+	// stallTimeout is how long the position must be unchanged before responses name the cause.
+	stallTimeout = time.Second
+)
+
+// Merger is the state of one feed. Its times are monotonic.
+type Merger struct {
+	options Options
+	// routes is the directory to which cursors belong. They are sorted by group.
+	routes  *directory.Directory
+	cursors []*cursor
+	// position is the timestamp through which all transactions are delivered.
+	position                hlc.Timestamp
+	advancedAt, respondedAt time.Duration
+	failure                 *parakvv1.Error
+}
+
+// Read is a request that the driver sends to a group.
+type Read struct {
+	Group   kv.GroupID
+	Request wire.ReadChanges
+	cursor  *cursor
+}
+
+// NewMerger returns a Merger at the position options.After.
+func NewMerger(options Options, now time.Duration) *Merger {
+	return &Merger{options: options, position: options.After, advancedAt: now, respondedAt: now}
+}
+
+// GetFailure returns the error that has ended the feed, or nil.
+func (m *Merger) GetFailure() *parakvv1.Error { return m.failure }
+
+// IsFinished reports whether the feed has failed, or has delivered everything through Options.Until.
+func (m *Merger) IsFinished() bool { return m.failure != nil || m.position >= m.options.Until }
+
+// GetNextPollTime returns when the driver must repeat its steps, unless a result arrives first.
+func (m *Merger) GetNextPollTime(now time.Duration) time.Duration {
+	interval := max(minPollInterval, time.Duration(len(m.cursors))*pollTimePerGroup)
+	interval = min(interval, heartbeatInterval)
+	return now.Truncate(interval) + interval
+}
+
+// StartReads returns the reads that are due. routes is the node's current directory. A group
+// whose buffer is full is not read, so a slow consumer takes bounded memory and slows only itself.
+func (m *Merger) StartReads(routes *directory.Directory, now time.Duration) (reads []*Read) {
+	if routes != m.routes {
+		m.updateRoutes(routes)
+	}
+	if m.IsFinished() {
+		return nil
+	}
+	pageBytes := max(min(m.options.PieceBytes, requestedPieceCount*m.options.PieceBytes/len(m.cursors)), 1)
+	for _, c := range m.cursors {
+		if now >= c.nextReadAt && c.bufferedBytes < pageBytes && c.resolved < m.options.Until {
+			c.nextReadAt = readInProgress
+			request := wire.ReadChanges{Spans: m.options.Spans, Generation: c.generation, After: c.resolved, MaxBytes: uint32(pageBytes)}
+			reads = append(reads, &Read{Group: c.group, Request: request, cursor: c})
+		}
+	}
+	return reads
+}
+
+// updateRoutes keeps invariants F2 and F4.
+func (m *Merger) updateRoutes(routes *directory.Directory) {
+	m.failure = cmp.Or(m.failure, checkDirectory(routes, m.position))
+	byGroup := make([]*cursor, len(routes.Groups))
+	for _, span := range m.options.Spans.ListSpans() {
+		for group := range routes.IterateSpanGroups(span) {
+			if byGroup[group] != nil {
+				continue
+			}
+			c, generation := m.findCursor(group), routes.Groups[group].Generation
+			if c == nil || c.generation != generation {
+				c = &cursor{group: group, generation: generation, resolved: m.position}
+			}
+			byGroup[group] = c
+		}
+	}
+	m.routes, m.cursors = routes, slices.DeleteFunc(byGroup, func(c *cursor) bool { return c == nil })
+}
+
+func (m *Merger) findCursor(group kv.GroupID) *cursor {
+	index, isFound := slices.BinarySearchFunc(m.cursors, group, func(c *cursor, target kv.GroupID) int { return cmp.Compare(c.group, target) })
+	if !isFound {
+		return nil
+	}
+	return m.cursors[index]
+}
+
+// HandleResult takes the router's response to read, which is nil if there was none.
+func (m *Merger) HandleResult(read *Read, response wire.Message, now time.Duration) {
+	c := read.cursor
+	if m.IsFinished() || c != m.findCursor(read.Group) {
+		return
+	}
+	c.nextReadAt = m.GetNextPollTime(now)
+	switch response := response.(type) {
+	case *wire.ChangesResult:
+		m.acceptResult(c, response, now)
+	case *router.Moved:
+		// The next StartReads gets the directory with that handover.
+	default:
+		// Only this node may be cut off, so the consumer must try another.
+		m.failure = parakvv1.NewError(reasonUnavailable, "the leaseholder of group=%d did not respond; resume from after_timestamp=%d", c.group, m.position)
+	}
+}
+
+func (m *Merger) acceptResult(c *cursor, result *wire.ChangesResult, now time.Duration) {
+	if c.resolved < result.Horizon {
+		m.failure = parakvv1.NewError(reasonExpired,
+			"after_timestamp=%d is below change_horizon=%d of group=%d: earlier changes have exceeded change_retention=%v, or precede the start of the feed",
+			m.position, result.Horizon, c.group, m.routes.Settings.ChangeRetention)
+		return
+	}
+	if result.Resolved > c.resolved {
+		c.resolved = result.Resolved
+		m.checkDecoding(c, c.appendPage(result.Changes))
+	}
+	if result.HasMore {
+		c.nextReadAt = now
+	}
+	c.lastResult = *result
+	c.lastResult.Changes, c.lastResult.BlockingKey = nil, bytes.Clone(result.BlockingKey)
+}
+
+func (m *Merger) checkDecoding(c *cursor, err error) {
+	if err != nil {
+		m.failure = parakvv1.NewError(reasonUnavailable, "group=%d returned malformed changes: %v", c.group, err)
+	}
+}
