@@ -15,5 +15,8 @@ and [rotated coordinators](reservation-test-fails-after-a-lease-move.md). Such a
 Each result that used to start another attempt fails them. Two tests of `clusterstatus` lost their loop of ten attempts by running in virtual time.
 Two of `adminclient` moved there too, which took that package from 32.5 to 3.4 s.
 
+**Repetitions.** With three processes on two cores, those two server tests each passed 30 of 30 runs.
+`TestTextKeysSpreadOverAllNodesUnderLoad` and `TestRollingRestartFailsNoTransfer` once failed on two overloaded cores. They are unchanged, and each passed 4 of 4 runs alone on two cores.
+
 **Not covered.** A stall that outlasts a promise still ends leases. Clusters of processes keep the production detector; in CI they have cores of their own.
 The floods no longer meet the detector, so they do not show whether a flood makes a node slow.
