@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
@@ -44,14 +45,18 @@ func newPlacementShowCommand() *cobra.Command {
 			return err
 		}
 		if asJSON {
-			_, err := fmt.Fprintln(command.OutOrStdout(), protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Format(layout))
-			return err
+			return printMessageAsJSON(command.OutOrStdout(), layout)
 		}
 		return printLayout(command.OutOrStdout(), layout)
 	})
 	command.Short = "Show the leases, replicas, bytes and load of each node"
 	addJSONResultFlag(command, &asJSON)
 	return command
+}
+
+func printMessageAsJSON(output io.Writer, message proto.Message) error {
+	_, err := fmt.Fprintln(output, protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Format(message))
+	return err
 }
 
 func printLayout(output io.Writer, layout *parakvv1.Layout) error {

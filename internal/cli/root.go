@@ -94,6 +94,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newPlacementCommand(),
 		newSettingsCommand(),
+		newUpgradeCommand(),
 		newInitCommand(),
 		newCertCommand(),
 		newClusterCommand(),

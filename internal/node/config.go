@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/rangestatistics"
@@ -42,6 +43,8 @@ type Config struct {
 	Store       *mvcc.Store
 	Log         raftlog.Options
 	ShardCount  int
+	// SupportedVersions lets the simulation run nodes of two releases. Zero is the binary's own range.
+	SupportedVersions clusterversion.Range
 	// Seed must differ between the runs of a node.
 	Seed    uint64
 	Logger  *slog.Logger
@@ -80,6 +83,7 @@ type Config struct {
 }
 
 func (c Config) applyDefaults() Config {
+	c.SupportedVersions = cmp.Or(c.SupportedVersions, clusterversion.GetSupported())
 	c.ShardCount = cmp.Or(c.ShardCount, 1)
 	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, 128<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 128<<20)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
@@ -18,8 +19,8 @@ func (n *Node) CollectLoadReport(done func(*placement.LoadReport)) {
 }
 
 // RegisterNode is control.Placer.RegisterNode.
-func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
-	n.control.placer.RegisterNode(storeID, quarantinedStoreID, address, zone, done)
+func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, supported clusterversion.Range, done func(kv.NodeID, *directory.Directory, error)) {
+	n.control.placer.RegisterNode(storeID, quarantinedStoreID, address, zone, supported, done)
 }
 
 // EditDirectory is control.DirectoryCache.EditDirectory.

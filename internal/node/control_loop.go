@@ -99,7 +99,8 @@ func (c *controlLoop) handle(envelope *wire.Envelope) {
 	case *wire.OutageReport:
 		c.node.handleOutageReport(body)
 	case *wire.LoadReportRequest:
-		c.respondToLoadReportRequest(envelope.From, body)
+		from := envelope.From
+		c.taskLoop.Marker.RaiseMarker(body.MarkVersion, func() { c.respondToLoadReportRequest(from, body) })
 	case *wire.NodeReport:
 		c.placer.HandleReport(envelope.From, body)
 	case *wire.DirectoryRequest:

@@ -72,7 +72,7 @@ func newLoop(n *Node, index int, handler eventHandler) *loop {
 	l := &loop{node: n, eventHandler: handler, isWoken: true}
 	l.context = &eventloop.Context{
 		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
-		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(),
+		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(), Version: n.GetDirectory().ActiveVersion,
 		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics, Logger: n.config.Logger,
 		PieceBytes: cmp.Or(n.config.PieceBytes, eventloop.DefaultPieceBytes), Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}
@@ -128,6 +128,7 @@ func (l *loop) handleEvents(now time.Duration) {
 	l.context.Now = now
 	previous, durable := l.context.Directory, l.node.durablePosition.Load()
 	l.context.Directory = l.node.GetDirectory()
+	l.context.ObserveVersion(l.context.Directory.ActiveVersion)
 	l.confirmedPosition.Store(durable)
 	l.context.SyncedAt = tracing.MakeInstant(time.Duration(l.syncedAt.Load()))
 	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
@@ -193,9 +194,10 @@ func (l *loop) handleEnvelopes(from kv.NodeID, delivery tracing.Delivery, encode
 		if envelope.From = from; kind == wire.KindReadResult || kind == wire.KindScanResult {
 			l.context.Metrics.Add(metrics.CallBytes, uint64(byteCount))
 		}
-		if envelope.Body, err = l.decoder.DecodeBody(kind, body); err != nil {
+		if envelope.Body, err = l.decoder.DecodeBody(kind, envelope.Version, body); err != nil {
 			l.context.DropMessage(envelope, err)
 		} else {
+			l.context.ObserveVersion(envelope.Version)
 			l.dispatch(envelope)
 		}
 		invariants.PoisonBytes(encoded[:byteCount])
@@ -222,7 +224,7 @@ func (l *loop) send(to kv.NodeID, envelope wire.Envelope) {
 		return
 	}
 	l.outgoing = envelope
-	l.outgoing.From = l.node.id
+	l.outgoing.From, l.outgoing.Version = l.node.id, l.context.Version
 	if to == l.node.id {
 		if l.node.findLoop(&l.outgoing, envelope.Body.GetKind()) == l {
 			l.outgoing.Code(&l.localMessages)

@@ -18,7 +18,7 @@ func (n *Node) receiveDivergentFrame(from kv.NodeID, header wire.FrameHeader, en
 			return err
 		case kind == wire.KindHeartbeat:
 			n.control.post(func() { n.control.placer.RejectLostHistory(from, header.DirectoryVersion, header.HistoryID) })
-		case kind == wire.KindDirectoryOffer:
+		case kind == wire.KindDirectoryOffer && n.control.taskLoop.Marker.AdmitVersion(envelope.Version):
 			n.control.postEnvelopes(from, &header, tracing.Delivery{}, encoded[:byteCount])
 		}
 		encoded = encoded[byteCount:]

@@ -51,6 +51,9 @@ func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, del
 			if err != nil {
 				return err
 			}
+			if header != nil && !n.control.taskLoop.Marker.AdmitVersion(envelope.Version) {
+				return n.checkMessageVersion(envelope.Version)
+			}
 			l := n.findLoop(&envelope, kind)
 			if envelope.Group == kv.SystemGroupID && kind.IsForReplica() && n.hasMissedAbandonment(header) {
 				l = nil

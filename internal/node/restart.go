@@ -54,6 +54,10 @@ func Open(config Config) (opened *Node, err error) {
 			err = errors.Join(err, n.Close())
 		}
 	}()
+	n.control.taskLoop.Marker, err = control.OpenVersionMarker(n.control.taskLoop, config.SupportedVersions)
+	if err != nil {
+		return nil, err
+	}
 	if err := n.restoreAbandonments(); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/settings"
+	"github.com/lemonfield-pay/parakv/internal/cluster/upgrade"
 	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
@@ -43,4 +44,20 @@ func (s *clusterService) readSettingsAfter(ctx context.Context, update func(n *n
 		return nil, err
 	}
 	return settings.DescribeSettings(updated.GetDirectory().Settings), nil
+}
+
+func (s *clusterService) GetUpgradeStatus(ctx context.Context, _ *parakvv1.GetUpgradeStatusRequest) (*parakvv1.UpgradeStatus, error) {
+	return s.readUpgradeStatusAfter(ctx, (*node.Node).RefreshDirectory)
+}
+
+func (s *clusterService) FinalizeUpgrade(ctx context.Context, _ *parakvv1.FinalizeUpgradeRequest) (*parakvv1.UpgradeStatus, error) {
+	return s.readUpgradeStatusAfter(ctx, (*node.Node).FinalizeUpgrade)
+}
+
+func (s *clusterService) readUpgradeStatusAfter(ctx context.Context, update func(n *node.Node, done func(error))) (*parakvv1.UpgradeStatus, error) {
+	reports, err := s.placement.collectLoadReportAfter(ctx, update)
+	if err != nil {
+		return nil, err
+	}
+	return upgrade.DescribeStatus(reports), nil
 }

@@ -127,9 +127,10 @@ func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*
 			}
 			return int(lane-1) % d.config.ShardCount
 		},
-		Credentials: credentials,
-		ZoneDelay:   d.config.ZoneDelay,
-		ZoneJitter:  d.config.ZoneJitter,
+		GetClusterVersions: d.node.GetPeerVersions,
+		Credentials:        credentials,
+		ZoneDelay:          d.config.ZoneDelay,
+		ZoneJitter:         d.config.ZoneJitter,
 		LookupNode: func(id kv.NodeID) (address, zone string, found bool) {
 			peer := d.node.GetDirectory().FindNode(id)
 			if peer == nil {

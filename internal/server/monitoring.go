@@ -46,6 +46,8 @@ func (s *monitoringService) SampleNode(ctx context.Context, request *parakvv1.Sa
 			}
 		}
 		layout := d.node.GetDirectory()
+		versions := d.node.GetPeerVersions()
+		response.ActiveClusterVersion, response.MaxClusterVersion = uint32(versions.Min), uint32(versions.Max)
 		response.IsRestoring = layout.Maintenance.RestoreID != 0
 		response.PlacementState = placement.ConvertNodeState(layout.FindNode(d.node.GetID()).State)
 		if err := d.addLeasesAndLocks(ctx, response); err != nil {

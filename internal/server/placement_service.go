@@ -43,18 +43,23 @@ func (s *placementService) getDriver() (*driver, error) {
 }
 
 func (s *placementService) GetLayout(ctx context.Context, _ *parakvv1.GetLayoutRequest) (*parakvv1.Layout, error) {
-	if err := s.changeDirectory(ctx, (*node.Node).RefreshDirectory); err != nil {
+	loadReport, err := s.collectLoadReportAfter(ctx, (*node.Node).RefreshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return loadReport.DescribeLayout(), nil
+}
+
+// collectLoadReportAfter asks the nodes of the directory that update has published.
+func (s *placementService) collectLoadReportAfter(ctx context.Context, update func(n *node.Node, done func(error))) (*placement.LoadReport, error) {
+	if err := s.changeDirectory(ctx, update); err != nil {
 		return nil, err
 	}
 	d, err := s.getDriver()
 	if err != nil {
 		return nil, err
 	}
-	loadReport, err := frontend.WaitForCallback(ctx, d.backend, d.node.CollectLoadReport)
-	if err != nil {
-		return nil, err
-	}
-	return loadReport.DescribeLayout(), nil
+	return frontend.WaitForCallback(ctx, d.backend, d.node.CollectLoadReport)
 }
 
 func (s *placementService) SetNodeState(ctx context.Context, request *parakvv1.SetNodeStateRequest) (*parakvv1.SetNodeStateResponse, error) {

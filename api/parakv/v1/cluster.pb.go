@@ -21,6 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The state counts only the reachable nodes, except that READY needs all.
+type UpgradeState int32
+
+const (
+	UpgradeState_UPGRADE_STATE_UNSPECIFIED UpgradeState = 0
+	// No binary has a version above the active one, and all nodes write that.
+	UpgradeState_UPGRADE_STATE_FINALIZED UpgradeState = 1
+	// Some nodes run a later release. Each can return to the earlier one.
+	UpgradeState_UPGRADE_STATE_ROLLING UpgradeState = 2
+	// All nodes run a later release. Each can return to the earlier one.
+	UpgradeState_UPGRADE_STATE_READY UpgradeState = 3
+	// A finalization is in progress or was interrupted. The earlier release may no longer start.
+	UpgradeState_UPGRADE_STATE_FINALIZING UpgradeState = 4
+)
+
+// Enum value maps for UpgradeState.
+var (
+	UpgradeState_name = map[int32]string{
+		0: "UPGRADE_STATE_UNSPECIFIED",
+		1: "UPGRADE_STATE_FINALIZED",
+		2: "UPGRADE_STATE_ROLLING",
+		3: "UPGRADE_STATE_READY",
+		4: "UPGRADE_STATE_FINALIZING",
+	}
+	UpgradeState_value = map[string]int32{
+		"UPGRADE_STATE_UNSPECIFIED": 0,
+		"UPGRADE_STATE_FINALIZED":   1,
+		"UPGRADE_STATE_ROLLING":     2,
+		"UPGRADE_STATE_READY":       3,
+		"UPGRADE_STATE_FINALIZING":  4,
+	}
+)
+
+func (x UpgradeState) Enum() *UpgradeState {
+	p := new(UpgradeState)
+	*p = x
+	return p
+}
+
+func (x UpgradeState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UpgradeState) Descriptor() protoreflect.EnumDescriptor {
+	return file_parakv_v1_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (UpgradeState) Type() protoreflect.EnumType {
+	return &file_parakv_v1_cluster_proto_enumTypes[0]
+}
+
+func (x UpgradeState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UpgradeState.Descriptor instead.
+func (UpgradeState) EnumDescriptor() ([]byte, []int) {
+	return file_parakv_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 // Each value is between 1 ms and 100 years. Raising a retention does not bring back what was collected.
 type ClusterSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -192,6 +252,251 @@ func (x *SetSettingsRequest) GetObservedDirectoryVersion() uint64 {
 	return 0
 }
 
+type GetUpgradeStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUpgradeStatusRequest) Reset() {
+	*x = GetUpgradeStatusRequest{}
+	mi := &file_parakv_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUpgradeStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUpgradeStatusRequest) ProtoMessage() {}
+
+func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUpgradeStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetUpgradeStatusRequest) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_parakv_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+type UpgradeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the messages and stored formats that the cluster writes.
+	ActiveVersion uint32          `protobuf:"varint,1,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	State         UpgradeState    `protobuf:"varint,2,opt,name=state,proto3,enum=parakv.v1.UpgradeState" json:"state,omitempty"`
+	Nodes         []*NodeVersions `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+	mi := &file_parakv_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
+func (*UpgradeStatus) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UpgradeStatus) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetState() UpgradeState {
+	if x != nil {
+		return x.State
+	}
+	return UpgradeState_UPGRADE_STATE_UNSPECIFIED
+}
+
+func (x *UpgradeStatus) GetNodes() []*NodeVersions {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type NodeVersions struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The later fields are set only for a reachable node.
+	Reachable bool `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// The release number of the binary, and the cluster versions that it can run at.
+	Release             string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
+	MinSupportedVersion uint32 `protobuf:"varint,6,opt,name=min_supported_version,json=minSupportedVersion,proto3" json:"min_supported_version,omitempty"`
+	MaxSupportedVersion uint32 `protobuf:"varint,7,opt,name=max_supported_version,json=maxSupportedVersion,proto3" json:"max_supported_version,omitempty"`
+	// A binary needs this version to open the node's data directory.
+	MarkedVersion uint32 `protobuf:"varint,8,opt,name=marked_version,json=markedVersion,proto3" json:"marked_version,omitempty"`
+	// The lowest version that the node or one of its replicas still writes.
+	WrittenVersion uint32 `protobuf:"varint,9,opt,name=written_version,json=writtenVersion,proto3" json:"written_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NodeVersions) Reset() {
+	*x = NodeVersions{}
+	mi := &file_parakv_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeVersions) ProtoMessage() {}
+
+func (x *NodeVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeVersions.ProtoReflect.Descriptor instead.
+func (*NodeVersions) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeVersions) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeVersions) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeVersions) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeVersions) GetReachable() bool {
+	if x != nil {
+		return x.Reachable
+	}
+	return false
+}
+
+func (x *NodeVersions) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeVersions) GetMinSupportedVersion() uint32 {
+	if x != nil {
+		return x.MinSupportedVersion
+	}
+	return 0
+}
+
+func (x *NodeVersions) GetMaxSupportedVersion() uint32 {
+	if x != nil {
+		return x.MaxSupportedVersion
+	}
+	return 0
+}
+
+func (x *NodeVersions) GetMarkedVersion() uint32 {
+	if x != nil {
+		return x.MarkedVersion
+	}
+	return 0
+}
+
+func (x *NodeVersions) GetWrittenVersion() uint32 {
+	if x != nil {
+		return x.WrittenVersion
+	}
+	return 0
+}
+
 var File_parakv_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_cluster_proto_rawDesc = "" +
@@ -211,10 +516,34 @@ const file_parakv_v1_cluster_proto_rawDesc = "" +
 	"\x12GetSettingsRequest\"\x8a\x01\n" +
 	"\x12SetSettingsRequest\x126\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1a.parakv.v1.ClusterSettingsR\bsettings\x12<\n" +
-	"\x1aobserved_directory_version\x18\x02 \x01(\x04R\x18observedDirectoryVersion2\x9d\x01\n" +
+	"\x1aobserved_directory_version\x18\x02 \x01(\x04R\x18observedDirectoryVersion\"\x19\n" +
+	"\x17GetUpgradeStatusRequest\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"\x94\x01\n" +
+	"\rUpgradeStatus\x12%\n" +
+	"\x0eactive_version\x18\x01 \x01(\rR\ractiveVersion\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.parakv.v1.UpgradeStateR\x05state\x12-\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.parakv.v1.NodeVersionsR\x05nodes\"\xc5\x02\n" +
+	"\fNodeVersions\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1c\n" +
+	"\treachable\x18\x04 \x01(\bR\treachable\x12\x18\n" +
+	"\arelease\x18\x05 \x01(\tR\arelease\x122\n" +
+	"\x15min_supported_version\x18\x06 \x01(\rR\x13minSupportedVersion\x122\n" +
+	"\x15max_supported_version\x18\a \x01(\rR\x13maxSupportedVersion\x12%\n" +
+	"\x0emarked_version\x18\b \x01(\rR\rmarkedVersion\x12'\n" +
+	"\x0fwritten_version\x18\t \x01(\rR\x0ewrittenVersion*\x9c\x01\n" +
+	"\fUpgradeState\x12\x1d\n" +
+	"\x19UPGRADE_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17UPGRADE_STATE_FINALIZED\x10\x01\x12\x19\n" +
+	"\x15UPGRADE_STATE_ROLLING\x10\x02\x12\x17\n" +
+	"\x13UPGRADE_STATE_READY\x10\x03\x12\x1c\n" +
+	"\x18UPGRADE_STATE_FINALIZING\x10\x042\xbf\x02\n" +
 	"\aCluster\x12H\n" +
 	"\vGetSettings\x12\x1d.parakv.v1.GetSettingsRequest\x1a\x1a.parakv.v1.ClusterSettings\x12H\n" +
-	"\vSetSettings\x12\x1d.parakv.v1.SetSettingsRequest\x1a\x1a.parakv.v1.ClusterSettingsB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
+	"\vSetSettings\x12\x1d.parakv.v1.SetSettingsRequest\x1a\x1a.parakv.v1.ClusterSettings\x12P\n" +
+	"\x10GetUpgradeStatus\x12\".parakv.v1.GetUpgradeStatusRequest\x1a\x18.parakv.v1.UpgradeStatus\x12N\n" +
+	"\x0fFinalizeUpgrade\x12!.parakv.v1.FinalizeUpgradeRequest\x1a\x18.parakv.v1.UpgradeStatusB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
 
 var (
 	file_parakv_v1_cluster_proto_rawDescOnce sync.Once
@@ -228,23 +557,35 @@ func file_parakv_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_cluster_proto_rawDescData
 }
 
-var file_parakv_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_parakv_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_parakv_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_parakv_v1_cluster_proto_goTypes = []any{
-	(*ClusterSettings)(nil),    // 0: parakv.v1.ClusterSettings
-	(*GetSettingsRequest)(nil), // 1: parakv.v1.GetSettingsRequest
-	(*SetSettingsRequest)(nil), // 2: parakv.v1.SetSettingsRequest
+	(UpgradeState)(0),               // 0: parakv.v1.UpgradeState
+	(*ClusterSettings)(nil),         // 1: parakv.v1.ClusterSettings
+	(*GetSettingsRequest)(nil),      // 2: parakv.v1.GetSettingsRequest
+	(*SetSettingsRequest)(nil),      // 3: parakv.v1.SetSettingsRequest
+	(*GetUpgradeStatusRequest)(nil), // 4: parakv.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),  // 5: parakv.v1.FinalizeUpgradeRequest
+	(*UpgradeStatus)(nil),           // 6: parakv.v1.UpgradeStatus
+	(*NodeVersions)(nil),            // 7: parakv.v1.NodeVersions
 }
 var file_parakv_v1_cluster_proto_depIdxs = []int32{
-	0, // 0: parakv.v1.SetSettingsRequest.settings:type_name -> parakv.v1.ClusterSettings
-	1, // 1: parakv.v1.Cluster.GetSettings:input_type -> parakv.v1.GetSettingsRequest
-	2, // 2: parakv.v1.Cluster.SetSettings:input_type -> parakv.v1.SetSettingsRequest
-	0, // 3: parakv.v1.Cluster.GetSettings:output_type -> parakv.v1.ClusterSettings
-	0, // 4: parakv.v1.Cluster.SetSettings:output_type -> parakv.v1.ClusterSettings
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: parakv.v1.SetSettingsRequest.settings:type_name -> parakv.v1.ClusterSettings
+	0, // 1: parakv.v1.UpgradeStatus.state:type_name -> parakv.v1.UpgradeState
+	7, // 2: parakv.v1.UpgradeStatus.nodes:type_name -> parakv.v1.NodeVersions
+	2, // 3: parakv.v1.Cluster.GetSettings:input_type -> parakv.v1.GetSettingsRequest
+	3, // 4: parakv.v1.Cluster.SetSettings:input_type -> parakv.v1.SetSettingsRequest
+	4, // 5: parakv.v1.Cluster.GetUpgradeStatus:input_type -> parakv.v1.GetUpgradeStatusRequest
+	5, // 6: parakv.v1.Cluster.FinalizeUpgrade:input_type -> parakv.v1.FinalizeUpgradeRequest
+	1, // 7: parakv.v1.Cluster.GetSettings:output_type -> parakv.v1.ClusterSettings
+	1, // 8: parakv.v1.Cluster.SetSettings:output_type -> parakv.v1.ClusterSettings
+	6, // 9: parakv.v1.Cluster.GetUpgradeStatus:output_type -> parakv.v1.UpgradeStatus
+	6, // 10: parakv.v1.Cluster.FinalizeUpgrade:output_type -> parakv.v1.UpgradeStatus
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_cluster_proto_init() }
@@ -258,13 +599,14 @@ func file_parakv_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_cluster_proto_rawDesc), len(file_parakv_v1_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_parakv_v1_cluster_proto_goTypes,
 		DependencyIndexes: file_parakv_v1_cluster_proto_depIdxs,
+		EnumInfos:         file_parakv_v1_cluster_proto_enumTypes,
 		MessageInfos:      file_parakv_v1_cluster_proto_msgTypes,
 	}.Build()
 	File_parakv_v1_cluster_proto = out.File

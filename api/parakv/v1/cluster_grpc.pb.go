@@ -19,8 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Cluster_GetSettings_FullMethodName = "/parakv.v1.Cluster/GetSettings"
-	Cluster_SetSettings_FullMethodName = "/parakv.v1.Cluster/SetSettings"
+	Cluster_GetSettings_FullMethodName      = "/parakv.v1.Cluster/GetSettings"
+	Cluster_SetSettings_FullMethodName      = "/parakv.v1.Cluster/SetSettings"
+	Cluster_GetUpgradeStatus_FullMethodName = "/parakv.v1.Cluster/GetUpgradeStatus"
+	Cluster_FinalizeUpgrade_FullMethodName  = "/parakv.v1.Cluster/FinalizeUpgrade"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -33,6 +35,11 @@ type ClusterClient interface {
 	GetSettings(ctx context.Context, in *GetSettingsRequest, opts ...grpc.CallOption) (*ClusterSettings, error)
 	// SetSettings changes the fields that are present, and returns all.
 	SetSettings(ctx context.Context, in *SetSettingsRequest, opts ...grpc.CallOption) (*ClusterSettings, error)
+	GetUpgradeStatus(ctx context.Context, in *GetUpgradeStatusRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
+	// FinalizeUpgrade activates the highest cluster version of the nodes' binaries, after which earlier
+	// binaries no longer start. Every node must respond and have that version. The groups follow
+	// within moments, and the state is FINALIZING until then.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
 }
 
 type clusterClient struct {
@@ -63,6 +70,26 @@ func (c *clusterClient) SetSettings(ctx context.Context, in *SetSettingsRequest,
 	return out, nil
 }
 
+func (c *clusterClient) GetUpgradeStatus(ctx context.Context, in *GetUpgradeStatusRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeStatus)
+	err := c.cc.Invoke(ctx, Cluster_GetUpgradeStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeStatus)
+	err := c.cc.Invoke(ctx, Cluster_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -73,6 +100,11 @@ type ClusterServer interface {
 	GetSettings(context.Context, *GetSettingsRequest) (*ClusterSettings, error)
 	// SetSettings changes the fields that are present, and returns all.
 	SetSettings(context.Context, *SetSettingsRequest) (*ClusterSettings, error)
+	GetUpgradeStatus(context.Context, *GetUpgradeStatusRequest) (*UpgradeStatus, error)
+	// FinalizeUpgrade activates the highest cluster version of the nodes' binaries, after which earlier
+	// binaries no longer start. Every node must respond and have that version. The groups follow
+	// within moments, and the state is FINALIZING until then.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -88,6 +120,12 @@ func (UnimplementedClusterServer) GetSettings(context.Context, *GetSettingsReque
 }
 func (UnimplementedClusterServer) SetSettings(context.Context, *SetSettingsRequest) (*ClusterSettings, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetSettings not implemented")
+}
+func (UnimplementedClusterServer) GetUpgradeStatus(context.Context, *GetUpgradeStatusRequest) (*UpgradeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUpgradeStatus not implemented")
+}
+func (UnimplementedClusterServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -146,6 +184,42 @@ func _Cluster_SetSettings_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_GetUpgradeStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUpgradeStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).GetUpgradeStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_GetUpgradeStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).GetUpgradeStatus(ctx, req.(*GetUpgradeStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +234,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetSettings",
 			Handler:    _Cluster_SetSettings_Handler,
+		},
+		{
+			MethodName: "GetUpgradeStatus",
+			Handler:    _Cluster_GetUpgradeStatus_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Cluster_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

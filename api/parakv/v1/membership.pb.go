@@ -88,8 +88,11 @@ type Member struct {
 	ProcessId uint64 `protobuf:"fixed64,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The version of the protocol between nodes. Releases with a version below 5 send zero.
 	PeerProtocolVersion uint32 `protobuf:"varint,6,opt,name=peer_protocol_version,json=peerProtocolVersion,proto3" json:"peer_protocol_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster versions that the binary can run at.
+	MinClusterVersion uint32 `protobuf:"varint,7,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,8,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -160,6 +163,20 @@ func (x *Member) GetProcessId() uint64 {
 func (x *Member) GetPeerProtocolVersion() uint32 {
 	if x != nil {
 		return x.PeerProtocolVersion
+	}
+	return 0
+}
+
+func (x *Member) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *Member) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -585,7 +602,7 @@ var File_parakv_v1_membership_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1aparakv/v1/membership.proto\x12\tparakv.v1\"\xc3\x01\n" +
+	"\x1aparakv/v1/membership.proto\x12\tparakv.v1\"\xa3\x02\n" +
 	"\x06Member\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -594,7 +611,9 @@ const file_parakv_v1_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x05 \x01(\x06R\tprocessId\x122\n" +
-	"\x15peer_protocol_version\x18\x06 \x01(\rR\x13peerProtocolVersion\"\x82\x02\n" +
+	"\x15peer_protocol_version\x18\x06 \x01(\rR\x13peerProtocolVersion\x12.\n" +
+	"\x13min_cluster_version\x18\a \x01(\rR\x11minClusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion\"\x82\x02\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x06caller\x18\x01 \x01(\v2\x11.parakv.v1.MemberR\x06caller\x12%\n" +
 	"\x0elist_addresses\x18\x02 \x01(\bR\rlistAddresses\x12!\n" +

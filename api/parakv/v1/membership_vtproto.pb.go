@@ -50,6 +50,16 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MinClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinClusterVersion))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PeerProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerProtocolVersion))
 		i--
@@ -497,6 +507,12 @@ func (m *Member) SizeVT() (n int) {
 	if m.PeerProtocolVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerProtocolVersion))
 	}
+	if m.MinClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinClusterVersion))
+	}
+	if m.MaxClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -787,6 +803,44 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClusterVersion", wireType)
+			}
+			m.MinClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1846,6 +1900,44 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClusterVersion", wireType)
+			}
+			m.MinClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

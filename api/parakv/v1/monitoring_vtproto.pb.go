@@ -89,6 +89,20 @@ func (m *SampleNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ActiveClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveClusterVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsAwaitingAcceptance {
 		i--
 		if m.IsAwaitingAcceptance {
@@ -1394,6 +1408,12 @@ func (m *SampleNodeResponse) SizeVT() (n int) {
 	}
 	if m.IsAwaitingAcceptance {
 		n += 3
+	}
+	if m.ActiveClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveClusterVersion))
+	}
+	if m.MaxClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2896,6 +2916,44 @@ func (m *SampleNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingAcceptance = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveClusterVersion", wireType)
+			}
+			m.ActiveClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6065,6 +6123,44 @@ func (m *SampleNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingAcceptance = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveClusterVersion", wireType)
+			}
+			m.ActiveClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

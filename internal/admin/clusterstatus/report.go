@@ -24,6 +24,8 @@ const (
 type Report struct {
 	Initialized bool   `json:"initialized"`
 	ClusterID   string `json:"cluster_id,omitempty"`
+	// ClusterVersion is the highest active version that a node reports.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	// Problems is empty if the cluster is healthy.
 	Problems []string `json:"problems"`
 	// Actions are for an operator, if a problem will not end by itself.

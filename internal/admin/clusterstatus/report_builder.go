@@ -45,6 +45,7 @@ func buildReport(cluster *parakvv1.GetClusterResponse, samples []nodeSample, win
 			responses = append(responses, sample.response)
 		}
 	}
+	b.addVersions(responses)
 	for _, response := range responses {
 		b.addWaits(response)
 	}

@@ -1,18 +1,39 @@
-// Package buildinfo reports the version that the Go toolchain recorded in the
-// binary. It holds no state.
+// Package buildinfo reports the release number of the binary, and the commit that
+// the Go toolchain recorded in it. Any goroutine may call it.
 package buildinfo
 
 import (
-	"cmp"
 	"runtime/debug"
+	"sync"
+
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 )
 
-// GetVersion returns the tag of the source, a pseudo-version for any other
-// commit, or "(devel)" for source without version control.
-func GetVersion() string {
-	var version string
-	if info, found := debug.ReadBuildInfo(); found {
-		version = info.Main.Version
+// Release is the number of the first section of CHANGELOG.md.
+const Release = "v0.1.0"
+
+const shortRevisionLength = 7
+
+// GetVersion returns Release for the commit with that tag, or for source without
+// version control. For any other commit it appends the hash, as in "v0.1.0+1a2b3c4".
+func GetVersion() string { return getCachedVersion() }
+
+var getCachedVersion = sync.OnceValue(func() string {
+	version := Release
+	if clusterversion.GetSupported().Max > clusterversion.Latest {
+		version += "-next"
 	}
-	return cmp.Or(version, "(devel)")
-}
+	info, found := debug.ReadBuildInfo()
+	if !found || info.Main.Version == Release {
+		return version
+	}
+	for _, setting := range info.Settings {
+		switch {
+		case setting.Key == "vcs.revision":
+			version += "+" + setting.Value[:min(len(setting.Value), shortRevisionLength)]
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			version += ".dirty"
+		}
+	}
+	return version
+})

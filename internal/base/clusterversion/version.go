@@ -1,6 +1,9 @@
 package clusterversion
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Version identifies one set of peer messages, log entries and stored formats.
 type Version uint8
@@ -24,3 +27,20 @@ func (r Range) Contains(version Version) bool { return r.Min <= version && versi
 func (r Range) Overlaps(other Range) bool { return max(r.Min, other.Min) <= min(r.Max, other.Max) }
 
 func (r Range) String() string { return fmt.Sprintf("%d..%d", r.Min, r.Max) }
+
+// GetSupported returns the versions that this binary can run at.
+func GetSupported() Range { return Range{Min: Earliest, Max: maxSupported} }
+
+// ErrUnsupported reports a binary that cannot run at its cluster's version.
+var ErrUnsupported = errors.New("unsupported cluster version")
+
+// CheckActive returns an error that names the remedy, unless a binary with the range r can run at active.
+func (r Range) CheckActive(active Version) error {
+	switch {
+	case active > r.Max:
+		return fmt.Errorf("%w: active_version=%d is above supported_versions=%v; run the release of the other nodes", ErrUnsupported, active, r)
+	case active < r.Min:
+		return fmt.Errorf("%w: active_version=%d is below supported_versions=%v; first finalize the upgrade to the previous release", ErrUnsupported, active, r)
+	}
+	return nil
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 )
 
 // ErrMalformed reports input that is truncated or has an invalid field.
@@ -20,9 +22,10 @@ type Value interface {
 // Codec either appends fields to a buffer or reads them from one. After a
 // decoding error, all further fields are zero.
 type Codec struct {
-	buffer   []byte
-	decoding bool
-	err      error
+	buffer         []byte
+	decoding       bool
+	clusterVersion clusterversion.Version
+	err            error
 	// itemCount is the decoded items, and maxItemCount their limit or zero.
 	itemCount, maxItemCount int
 }

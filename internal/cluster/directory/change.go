@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 )
 
@@ -48,8 +49,8 @@ func (d *Directory) EncodeChange(previous *Directory) []byte {
 		return d.EncodeFullChange()
 	}
 	fields := *d
-	fields.Nodes = listChanged(previous.Nodes, d.Nodes, (*Node).Code)
-	fields.Groups = listChanged(previous.Groups, d.Groups, (*Group).Code)
+	fields.Nodes = listChanged(previous.Nodes, d.Nodes, d.ActiveVersion, (*Node).Code)
+	fields.Groups = listChanged(previous.Groups, d.Groups, d.ActiveVersion, (*Group).Code)
 	fields.Ranges = nil
 	remaining := previous.Ranges
 	for _, r := range d.Ranges {
@@ -65,9 +66,11 @@ func (d *Directory) EncodeChange(previous *Directory) []byte {
 }
 
 // listChanged returns the items of next that are new or encode differently.
-func listChanged[T any](previous, next []T, codeItem func(*T, *codec.Codec)) []T {
+func listChanged[T any](previous, next []T, version clusterversion.Version, codeItem func(*T, *codec.Codec)) []T {
 	var changed []T
 	var before, after codec.Codec
+	before.SetClusterVersion(version)
+	after.SetClusterVersion(version)
 	for index := range previous {
 		before.Reset(before.Buffer()[:0])
 		after.Reset(after.Buffer()[:0])

@@ -40,6 +40,8 @@ func (d *Directory) codeFields(c *codec.Codec) {
 	} else {
 		d.ActiveVersion = clusterversion.Initial
 	}
+	c.SelectClusterVersion(d.ActiveVersion)
+	c.CodeRehearsalField()
 	d.Settings.code(c, version)
 	codec.Uint(c, &d.LastRangeID)
 	codec.Slice(c, &d.Handovers, (*Handover).Code)

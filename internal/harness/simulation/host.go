@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -32,6 +33,8 @@ type Host struct {
 	IsNextStartKilled bool
 	// FreeDiskBytes is what the node measures. Zero is an empty disk.
 	FreeDiskBytes uint64
+	// HasNextRelease selects the binary of the next start: one that also supports clusterversion.Rehearsal.
+	HasNextRelease bool
 
 	cluster   *Cluster
 	address   string
@@ -149,10 +152,13 @@ func (h *Host) requestJoin(storeID uint64) {
 			return
 		}
 		peer.schedule(c.Network.ZoneDelay, func() {
-			peer.node.RegisterNode(storeID, h.quarantinedStoreID, h.address, h.Zone, func(id kv.NodeID, admitted *directory.Directory, err error) {
+			peer.node.RegisterNode(storeID, h.quarantinedStoreID, h.address, h.Zone, h.getSupportedVersions(), func(id kv.NodeID, admitted *directory.Directory, err error) {
 				c.tracer.writeLine("%v registered address=%s as node=%d error=%v", peer.host, h.address, id, err)
 				if errors.Is(err, placement.ErrNodeAbandoned) || errors.Is(err, placement.ErrNodeDecommissioning) || errors.Is(err, placement.ErrNodeDecommissioned) {
 					h.quarantinedStoreID = 0 // The operator empties the data directory.
+				}
+				if errors.Is(err, clusterversion.ErrUnsupported) {
+					h.HasNextRelease = true
 				}
 				if err != nil || registered || !peer.allowOutput() {
 					return

@@ -127,7 +127,8 @@ func (n *Network) DeliverFrame(frame *Frame, delay time.Duration) {
 			n.cluster.tracer.writeFrame(frame, "received")
 			data := slices.Clone(frame.Data)
 			defer invariants.PoisonBytes(data)
-			if err := p.node.ReceiveFrame(frame.From, data, n.cluster.now-arrivedAt); err != nil {
+			err := p.node.ReceiveFrame(frame.From, data, n.cluster.now-arrivedAt)
+			if err != nil && !receiver.upgradeFormerMember(err) {
 				n.cluster.recordFailure("%v rejected a frame from node=%d: %w", receiver, frame.From, err)
 			}
 		})

@@ -103,7 +103,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 	c := p.cluster
 	p.store, err = mvcc.Open(mvcc.Options{
 		Directory: storeDirectory, FS: p.wrapStoreFS(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes, OutcomePeriod: outcomePeriod,
-		ForcesPreloads: c.config.ForcesPreloads, MergesSynchronously: true,
+		ForcesPreloads: c.config.ForcesPreloads, MergesSynchronously: true, MaxClusterVersion: p.host.getSupportedVersions().Max,
 	})
 	if err != nil {
 		return err
@@ -125,6 +125,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		Environment:          p,
 		Store:                p.store,
 		Log:                  logOptions,
+		SupportedVersions:    p.host.getSupportedVersions(),
 		ShardCount:           c.config.ShardCount,
 		Seed:                 c.random.Uint64(),
 		Logger:               c.tracer.newLogger(p.host),

@@ -79,6 +79,11 @@ func (r *run) executePhases() error {
 	if err := r.runClient(clientTimeout, (*client).openAccounts); err != nil {
 		return fmt.Errorf("open accounts: %w", err)
 	}
+	if r.operatorRandom.sampleChance(0.3) {
+		if err := r.executeUpgradeRound(); err != nil {
+			return fmt.Errorf("upgrade: %w", err)
+		}
+	}
 	for round, loss := range r.scenario.rounds {
 		if err := r.executeRound(loss); err != nil {
 			return fmt.Errorf("round=%d: %w", round, err)

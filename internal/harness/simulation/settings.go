@@ -16,8 +16,13 @@ func (h *Host) ProposeSettings(change func(*directory.Settings), done func(error
 // ChangeSettings runs the cluster until the proposer has published the change. The other
 // nodes learn of it within a few heartbeats.
 func (c *Cluster) ChangeSettings(proposer *Host, change func(*directory.Settings)) error {
+	return c.runCommand(func(done func(error)) { proposer.ProposeSettings(change, done) })
+}
+
+// runCommand runs the cluster until start has passed a result to done.
+func (c *Cluster) runCommand(start func(done func(error))) error {
 	var results []error
-	proposer.ProposeSettings(change, func(err error) { results = append(results, err) })
+	start(func(err error) { results = append(results, err) })
 	if err := c.RunUntil(clientTimeout, func() bool { return len(results) > 0 }); err != nil {
 		return err
 	}

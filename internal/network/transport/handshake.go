@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -15,8 +16,9 @@ import (
 // Under TLS it is the ALPN protocol.
 const Magic = "PKV1"
 
-// ProtocolVersion must be equal on both ends of a peer connection.
-const ProtocolVersion = 6
+// ProtocolVersion must be equal on both ends of a peer connection. It covers only the handshake and the
+// headers of frames and envelopes, and a change needs a stop of the whole cluster. Messages change by cluster version.
+const ProtocolVersion = 7
 
 const (
 	handshakeTimeout = 3 * time.Second
@@ -30,15 +32,20 @@ var errSimultaneousDial = errors.New("the peer is opening this connection too")
 // hello follows Magic from the dialer, and the acceptor responds with its own.
 // Each side checks the other's, so both can name the reason for a rejection.
 type hello struct {
-	Version     uint32
-	ClusterID   uint64
-	Source      kv.NodeID
-	Destination kv.NodeID
-	Lane        Lane
+	Version         uint16
+	ClusterVersions clusterversion.Range
+	ClusterID       uint64
+	Source          kv.NodeID
+	Destination     kv.NodeID
+	Lane            Lane
 }
 
 func (t *Transport) makeHello(destination kv.NodeID) hello {
-	return hello{Version: ProtocolVersion, ClusterID: t.config.ClusterID, Source: t.config.NodeID, Destination: destination}
+	versions := clusterversion.GetSupported()
+	if t.config.GetClusterVersions != nil {
+		versions = t.config.GetClusterVersions()
+	}
+	return hello{Version: ProtocolVersion, ClusterVersions: versions, ClusterID: t.config.ClusterID, Source: t.config.NodeID, Destination: destination}
 }
 
 // checkPeer returns an error unless remote is the counterpart of h.
@@ -48,6 +55,8 @@ func (h hello) checkPeer(remote hello) error {
 		return fmt.Errorf("peer has protocol_version=%d, expected %d", remote.Version, h.Version)
 	case remote.ClusterID != h.ClusterID:
 		return fmt.Errorf("peer has cluster_id=%d, expected %d", remote.ClusterID, h.ClusterID)
+	case !remote.ClusterVersions.Overlaps(h.ClusterVersions):
+		return fmt.Errorf("peer has cluster_versions=%v, expected one of %v; run the same release on all nodes", remote.ClusterVersions, h.ClusterVersions)
 	case remote.Source != h.Destination:
 		return fmt.Errorf("peer has node_id=%d, expected %d", remote.Source, h.Destination)
 	case remote.Destination != h.Source:

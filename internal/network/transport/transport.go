@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
@@ -23,6 +24,8 @@ type Config struct {
 	ClusterID uint64
 	NodeID    kv.NodeID
 	Zone      string
+	// GetClusterVersions returns the range that a peer's must overlap. Nil is the binary's whole range.
+	GetClusterVersions func() clusterversion.Range
 	// Credentials secures the connections that this node dials. Nil is plaintext.
 	Credentials *certs.Credentials
 	// Pollers has the poller of each loop. They read the connections and release

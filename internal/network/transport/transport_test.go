@@ -243,6 +243,7 @@ func TestLossReportsAreLimitedButNeverOmitted(t *testing.T) {
 
 func TestHandshakeRejectsAnotherVersionClusterOrNode(t *testing.T) {
 	for parameter, modify := range map[string]func(*hello){
+		"cluster_versions": func(h *hello) { h.ClusterVersions.Min, h.ClusterVersions.Max = 8, 9 },
 		"protocol_version": func(h *hello) { h.Version++ },
 		"cluster_id":       func(h *hello) { h.ClusterID++ },
 		"node_id":          func(h *hello) { h.Destination++ },

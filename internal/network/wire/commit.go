@@ -126,18 +126,18 @@ func (*Done) Code(*codec.Codec) {}
 type Prepare struct {
 	command.Prepare
 	// encoded is the input of the decoding, which the leaseholder copies to the log.
-	encoded []byte
+	encoded command.EncodedPrepare
 }
 
 func (m *Prepare) Code(c *codec.Codec) {
 	input := c.Buffer()
 	if m.Prepare.Code(c); c.IsDecoding() {
-		m.encoded = input[:len(input)-len(c.Buffer())]
+		m.encoded = command.EncodedPrepare{Data: input[:len(input)-len(c.Buffer())], Version: c.GetClusterVersion()}
 	}
 }
 
-// GetEncoded returns the encoding of a received Prepare, and nil for any other.
-func (m *Prepare) GetEncoded() []byte { return m.encoded }
+// GetEncoded returns the encoding of a received Prepare, and zero for any other.
+func (m *Prepare) GetEncoded() command.EncodedPrepare { return m.encoded }
 
 func (*Prepare) GetKind() Kind { return KindPrepare }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
@@ -22,7 +23,7 @@ type Decoder struct {
 }
 
 // DecodeBody returns a message that the caller may keep, unless kind.IsBorrowed.
-func (d *Decoder) DecodeBody(kind Kind, body []byte) (Message, error) {
+func (d *Decoder) DecodeBody(kind Kind, version clusterversion.Version, body []byte) (Message, error) {
 	message := d.reused[kind]
 	switch {
 	case !kind.IsBorrowed():
@@ -34,6 +35,7 @@ func (d *Decoder) DecodeBody(kind Kind, body []byte) (Message, error) {
 		d.reused[kind] = message
 	}
 	d.decoder = codec.MakeDecoder(body)
+	d.decoder.SelectClusterVersion(version)
 	d.decoder.LimitItems(maxItemCount)
 	if message.Code(&d.decoder); len(d.decoder.Buffer()) > 0 {
 		d.decoder.Fail("trailing_bytes=%d, expected 0", len(d.decoder.Buffer()))
@@ -47,7 +49,14 @@ func Retain(message Message) Message {
 		return message
 	}
 	retained := constructors[message.GetKind()]()
-	if err := codec.Decode(codec.Append(nil, message), retained); err != nil {
+	// The latest version has every field.
+	var encoder codec.Codec
+	encoder.SetClusterVersion(clusterversion.Latest)
+	message.Code(&encoder)
+	decoder := codec.NewDecoder(encoder.Buffer())
+	decoder.SetClusterVersion(clusterversion.Latest)
+	retained.Code(decoder)
+	if err := decoder.Err(); err != nil {
 		panic(fmt.Errorf("copy a message of kind=%d: %w", message.GetKind(), err))
 	}
 	return retained
@@ -74,7 +83,7 @@ func DecodeFrame(from kv.NodeID, frame []byte, envelopes []Envelope) (FrameHeade
 		if addressErr != nil {
 			return header, envelopes, addressErr
 		}
-		envelope.Body, err = decoder.DecodeBody(kind, body)
+		envelope.Body, err = decoder.DecodeBody(kind, envelope.Version, body)
 		envelopes, remaining, decoder.reused[kind] = append(envelopes, envelope), remaining[byteCount:], nil
 	}
 	return header, envelopes, err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -36,7 +37,9 @@ type Envelope struct {
 	Origin kv.NodeID
 	Group  kv.GroupID
 	CallID CallID
-	Body   Message
+	// Version is the cluster version in which Body is encoded. The sending loop sets it.
+	Version clusterversion.Version
+	Body    Message
 	// MayWait lets the message wait for the next frame on a busy link. It is not encoded.
 	MayWait bool
 }
@@ -50,6 +53,7 @@ func (e *Envelope) Code(c *codec.Codec) {
 	c.Reset(append(c.Buffer(), 0, 0, 0, 0))
 	kind := e.Body.GetKind()
 	e.codeAddress(&kind, c)
+	c.SetClusterVersion(e.Version)
 	if e.Body.Code(c); c.Err() != nil {
 		return
 	}
@@ -58,6 +62,7 @@ func (e *Envelope) Code(c *codec.Codec) {
 
 func (e *Envelope) codeAddress(kind *Kind, c *codec.Codec) {
 	codec.Uint(c, kind)
+	c.Byte((*uint8)(&e.Version))
 	codec.Uint(c, &e.Origin)
 	codec.Uint(c, &e.Group)
 	codec.Fixed(c, &e.CallID)

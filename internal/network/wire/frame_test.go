@@ -10,8 +10,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/command/commandtest"
 )
 
@@ -31,11 +33,11 @@ func generateMessages(random *rand.Rand) []Message {
 				}
 			}
 			if prepare, isPrepare := message.(*Prepare); isPrepare {
-				prepare.encoded = codec.Append(nil, prepare)
+				prepare.encoded = command.EncodedPrepare{Data: codec.Append(nil, prepare), Version: clusterversion.Initial}
 			}
 			if batch, isBatch := message.(*PrepareBatch); isBatch {
 				for index, item := range batch.Items {
-					batch.Items[index].Prepare.encoded = codec.Append(nil, &item.Prepare)
+					batch.Items[index].Prepare.encoded = command.EncodedPrepare{Data: codec.Append(nil, &item.Prepare), Version: clusterversion.Initial}
 					if item.Prepare.Staging != nil {
 						batch.Items[index].record = *item.Prepare.Staging
 					}

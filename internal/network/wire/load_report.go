@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
@@ -13,11 +14,16 @@ func init() {
 // LoadReportRequest asks a node for a NodeReport.
 type LoadReportRequest struct {
 	LoadReportID uint64
+	// MarkVersion, unless it is zero, makes the node first raise the marker of its store to that version.
+	MarkVersion clusterversion.Version
 }
 
 func (*LoadReportRequest) GetKind() Kind { return KindLoadReportRequest }
 
-func (m *LoadReportRequest) Code(c *codec.Codec) { codec.Fixed(c, &m.LoadReportID) }
+func (m *LoadReportRequest) Code(c *codec.Codec) {
+	codec.Fixed(c, &m.LoadReportID)
+	codec.Uint(c, &m.MarkVersion)
+}
 
 // NodeReport describes a node to placement.
 type NodeReport struct {
@@ -35,6 +41,7 @@ type NodeReport struct {
 	// DirectoryVersion is the latest that the node has adopted, and AbandonedNodes are those that it rejects durably.
 	DirectoryVersion uint64
 	AbandonedNodes   []kv.NodeID
+	Versions         VersionReport
 }
 
 func (*NodeReport) GetKind() Kind { return KindNodeReport }
@@ -49,6 +56,7 @@ func (m *NodeReport) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Groups, (*GroupReport).Code)
 	codec.Uint(c, &m.DirectoryVersion)
 	codec.UintSlice(c, &m.AbandonedNodes)
+	m.Versions.Code(c)
 }
 
 // GroupReport is a leaseholder's description of its group.

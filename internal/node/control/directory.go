@@ -158,6 +158,8 @@ func (c *DirectoryCache) storeChanges(changes [][]byte, isFromUnlistedNode bool)
 		return nil
 	case next == c.committed || next.ClusterID != c.committed.ClusterID:
 		return nil
+	case next.ActiveVersion > c.committed.ActiveVersion && !c.loop.Marker.AdmitVersion(next.ActiveVersion):
+		return nil // The next heartbeat makes the node ask again.
 	case isFromUnlistedNode && len(c.loop.listUnrecordedAbandonments(next)) > 0:
 		return nil // The system group does not wait for that node's version.
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
@@ -31,12 +32,17 @@ func (p *Placer) CollectLoadReport(done func(*placement.LoadReport)) {
 func includeEveryNode(*directory.Node) bool { return true }
 
 func (p *Placer) startLoadReport(isIncluded func(*directory.Node) bool, done func(*placement.LoadReport)) {
+	p.requestReports(0, isIncluded, done)
+}
+
+// requestReports is startLoadReport with a value for wire.LoadReportRequest.MarkVersion.
+func (p *Placer) requestReports(markVersion clusterversion.Version, isIncluded func(*directory.Node) bool, done func(*placement.LoadReport)) {
 	s := &loadReport{id: p.loop.Random.Uint64(), deadline: p.loop.Now + loadReportTimeout, reports: map[kv.NodeID]*wire.NodeReport{}, done: done}
 	for _, node := range p.loop.Directory.Nodes {
 		if !node.Retired && isIncluded(&node) {
 			s.reports[node.ID] = nil
 			s.missingCount++
-			p.loop.Send(node.ID, wire.Envelope{Body: &wire.LoadReportRequest{LoadReportID: s.id}})
+			p.loop.Send(node.ID, wire.Envelope{Body: &wire.LoadReportRequest{LoadReportID: s.id, MarkVersion: markVersion}})
 		}
 	}
 	p.loadReports = append(p.loadReports, s)

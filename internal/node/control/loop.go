@@ -13,6 +13,7 @@ type Loop struct {
 	// Address is as in node.Config.
 	Address string
 	Store   *mvcc.Store
+	Marker  *VersionMarker
 	// Session belongs to the control loop.
 	Session *mvcc.Session
 	// IsReady reports whether the node serves requests.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
@@ -29,12 +30,16 @@ type repairState struct {
 
 // RegisterNode adds a node to the directory. quarantinedStoreID is the previous store
 // of its data directory, or zero. Any goroutine may call it.
-func (p *Placer) RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error)) {
+func (p *Placer) RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, supported clusterversion.Range, done func(kv.NodeID, *directory.Directory, error)) {
 	deadline := p.loop.ReadMonotonic() + directoryUpdateTimeout
 	var attempt func(bool)
 	attempt = func(hasResponse bool) {
 		if !hasResponse {
 			done(0, nil, p.cache.newUnavailableError())
+			return
+		}
+		if err := supported.CheckActive(p.loop.Directory.ActiveVersion); err != nil {
+			done(0, nil, err)
 			return
 		}
 		p.announceQuarantine(quarantinedStoreID, address)

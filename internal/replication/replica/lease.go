@@ -237,6 +237,7 @@ func (r *Replica) tickLeader() bool {
 	}
 	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0
 	isBusy = r.tickFreshReads() || isBusy
+	isBusy = r.tickVersion() || isBusy
 	isBusy = (r.updateSuspensions() && r.commitIndex < r.log.GetLastIndex()) || isBusy
 	if r.leaseholder != nil && !r.leaseholder.IsIdle() {
 		r.leaseholder.Tick()

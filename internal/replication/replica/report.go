@@ -11,6 +11,7 @@ import (
 func (h *Host) AddToReport(report *wire.NodeReport) {
 	report.ReplicaCount += uint32(len(h.replicas))
 	for _, r := range h.replicas {
+		report.Versions.AddReplica(r.state.GetVersion())
 		if !r.isServing() {
 			continue
 		}

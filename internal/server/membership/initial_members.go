@@ -14,6 +14,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
@@ -62,6 +63,10 @@ func listInitialMembers(responses map[string]*parakvv1.ProbeResponse) ([]directo
 		}
 		if err := checkPeerProtocol(member); err != nil {
 			return nil, err
+		}
+		if expected := uint32(clusterversion.GetSupported().Max); member.MaxClusterVersion != expected {
+			return nil, status.Errorf(codes.InvalidArgument, "the node at address=%s has max_cluster_version=%d, expected %d; run the same release on all nodes of a new cluster",
+				member.Address, member.MaxClusterVersion, expected)
 		}
 		node := directory.Node{StoreID: member.StoreId, Address: member.Address, Zone: member.Zone}
 		index := slices.IndexFunc(initialMembers, func(other directory.Node) bool { return other.StoreID == node.StoreID || other.Address == node.Address })

@@ -10,6 +10,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/settings"
@@ -72,9 +73,10 @@ func convertLayout(request *parakvv1.InitializeRequest) (directory.Layout, error
 		return time.Duration(microseconds) * time.Microsecond
 	}
 	layout := directory.Layout{
-		RangeCount: int(request.RangeCount),
-		SplitKeys:  request.SplitKeys,
-		GroupCount: int(request.GroupCount),
+		ActiveVersion: clusterversion.GetSupported().Max,
+		RangeCount:    int(request.RangeCount),
+		SplitKeys:     request.SplitKeys,
+		GroupCount:    int(request.GroupCount),
 		Settings: directory.Settings{
 			HistoryRetention: convertDuration("history_retention_microseconds", request.HistoryRetentionMicroseconds),
 			OutcomeRetention: convertDuration("outcome_retention_microseconds", request.OutcomeRetentionMicroseconds),

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -64,7 +65,7 @@ type Node interface {
 	IsReady() bool
 	IsIsolated() bool
 	RegisterAddress(address string, done func(error))
-	RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, done func(kv.NodeID, *directory.Directory, error))
+	RegisterNode(storeID, quarantinedStoreID uint64, address, zone string, supported clusterversion.Range, done func(kv.NodeID, *directory.Directory, error))
 }
 
 // Member is the membership state of one store.
@@ -161,9 +162,10 @@ func (m *Member) describeSelf() *parakvv1.Member {
 }
 
 func (m *Member) describeRecord(r record) *parakvv1.Member {
+	supported := clusterversion.GetSupported()
 	return &parakvv1.Member{
 		StoreId: r.storeID, Address: m.config.Address, Zone: m.config.Zone, ClusterId: r.clusterID, ProcessId: m.processID,
-		PeerProtocolVersion: transport.ProtocolVersion,
+		PeerProtocolVersion: transport.ProtocolVersion, MinClusterVersion: uint32(supported.Min), MaxClusterVersion: uint32(supported.Max),
 	}
 }
 

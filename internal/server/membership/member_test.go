@@ -19,6 +19,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
@@ -291,7 +292,7 @@ func TestInitializeNamesWhatIsMissingOrInvalid(t *testing.T) {
 	}
 
 	initialMember := func(zone string, joinAddresses ...string) *parakvv1.ProbeResponse {
-		return &parakvv1.ProbeResponse{Member: &parakvv1.Member{StoreId: sampleID(), Address: zone + ":1", Zone: zone, PeerProtocolVersion: transport.ProtocolVersion}, JoinAddresses: joinAddresses}
+		return &parakvv1.ProbeResponse{Member: &parakvv1.Member{StoreId: sampleID(), Address: zone + ":1", Zone: zone, PeerProtocolVersion: transport.ProtocolVersion, MaxClusterVersion: uint32(clusterversion.Latest)}, JoinAddresses: joinAddresses}
 	}
 	for _, test := range []struct {
 		expected  string

@@ -13,6 +13,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -43,7 +44,7 @@ func (m *Member) Join(ctx context.Context, request *parakvv1.JoinRequest) (*para
 			return &parakvv1.JoinResponse{Rejection: rejection}, nil
 		}
 	}
-	if errors.Is(err, errIdentityConflict) || errors.Is(err, placement.ErrStoreRegistered) {
+	if errors.Is(err, errIdentityConflict) || errors.Is(err, placement.ErrStoreRegistered) || errors.Is(err, clusterversion.ErrUnsupported) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	} else if err != nil {
 		return nil, convertFailure(err)
@@ -110,9 +111,10 @@ func (m *Member) registerStore(ctx context.Context, node Node, request *parakvv1
 	if err := checkReachedMember(member, m.identifyProcess(ctx, member.Address)); err != nil {
 		return nil, err
 	}
+	supported := clusterversion.Range{Min: clusterversion.Version(member.MinClusterVersion), Max: clusterversion.Version(member.MaxClusterVersion)}
 	admission := &Admission{}
 	return admission, waitForCallback(ctx, func(done func(error)) {
-		node.RegisterNode(member.StoreId, request.QuarantinedStoreId, member.Address, member.Zone, func(id kv.NodeID, d *directory.Directory, err error) {
+		node.RegisterNode(member.StoreId, request.QuarantinedStoreId, member.Address, member.Zone, supported, func(id kv.NodeID, d *directory.Directory, err error) {
 			*admission = Admission{NodeID: id, Directory: d}
 			done(err)
 		})

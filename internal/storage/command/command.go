@@ -28,6 +28,7 @@ const (
 )
 
 func encodeCommand(command Command, c *codec.Codec) {
+	encodeVersion(c)
 	kind := command.GetKind()
 	codec.Uint(c, &kind)
 	command.Code(c)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
@@ -14,7 +15,7 @@ import (
 func buildEntry(builder *EntryBuilder, change string) (entry, commands []byte) {
 	update := &UpdateDirectory{Change: []byte(change)}
 	builder.AddCommand(update)
-	return builder.Finish(7), Encode(update)
+	return builder.Finish(7), Encode(update, clusterversion.Latest)
 }
 
 func TestEntriesAreCompressedWithinLimits(t *testing.T) {

@@ -1,17 +1,18 @@
 package command
 
 import (
-	"fmt"
-
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 )
 
 // Version 1 differs only in its Lock, which has a kind of its own (lock_v1.go), and version 2 only in HasSumBudget.
-// Version 3 lacks the commands of cluster version 1.
-// A new version also needs a new format version of the store, which makes earlier builds reject the data.
-const minEntryFormatVersion, entryFormatVersion = 1, 4
+// From initialEntryFormat on, the format version stands for a cluster version.
+const (
+	minEntryFormatVersion = 1
+	maxEntryFormatVersion = initialEntryFormat + uint8(clusterversion.Rehearsal) - uint8(clusterversion.Initial)
+)
 
 // compressedFlag is added to the version of an entry whose commands are compressed.
 const compressedFlag = 0x80
@@ -29,13 +30,13 @@ type entryHeader struct {
 const entryHeaderBytes = 1 + 8
 
 func (h *entryHeader) code(c *codec.Codec) {
-	version := uint8(entryFormatVersion)
+	version := initialEntryFormat + uint8(c.GetClusterVersion()-clusterversion.Initial)
 	if h.isCompressed {
 		version |= compressedFlag
 	}
 	c.Byte(&version)
-	if h.isCompressed, version = version&compressedFlag != 0, version&^compressedFlag; version < minEntryFormatVersion || version > entryFormatVersion {
-		c.Fail("log entry has version=%d, expected %d to %d", version, minEntryFormatVersion, entryFormatVersion)
+	if h.isCompressed, version = version&compressedFlag != 0, version&^compressedFlag; version < minEntryFormatVersion || version > maxEntryFormatVersion {
+		c.Fail("log entry has version=%d, expected %d to %d", version, minEntryFormatVersion, maxEntryFormatVersion)
 	}
 	h.version = version
 	codec.Fixed(c, &h.threshold)
@@ -52,17 +53,26 @@ func HasSumBudget(entry []byte) bool {
 
 // EntryBuilder encodes the data of one Raft entry. The zero value is empty.
 type EntryBuilder struct {
+	// Version points to the cluster version to write, which may rise between two commands. Nil is clusterversion.Initial.
+	Version      *clusterversion.Version
 	encoder      codec.Codec
 	commandCount int
 }
 
 // AddCommand encodes command at once, so the caller may reuse it.
 func (b *EntryBuilder) AddCommand(command Command) {
+	b.updateVersion()
 	if b.commandCount == 0 {
 		b.writeHeader(entryHeader{})
 	}
 	b.commandCount++
 	encodeCommand(command, &b.encoder)
+}
+
+func (b *EntryBuilder) updateVersion() {
+	if b.Version != nil {
+		b.encoder.SetClusterVersion(*b.Version)
+	}
 }
 
 func (b *EntryBuilder) writeHeader(header entryHeader) {
@@ -78,13 +88,15 @@ func (b *EntryBuilder) CountBytes() int { return len(b.encoder.Buffer()) }
 
 // Finish returns the entry, which is valid until the next call, and starts another.
 func (b *EntryBuilder) Finish(threshold hlc.Timestamp) []byte {
+	b.updateVersion()
 	if b.commandCount == 0 {
 		b.writeHeader(entryHeader{threshold: threshold})
 		return b.encoder.Buffer()
 	}
 	data, compressedBytes := b.encoder.Buffer(), 0
 	// A restart calls FindFreeze for every entry, which thus needs no decompression.
-	if commands := data[entryHeaderBytes:]; Kind(commands[0]) != KindFreeze {
+	commands := data[entryHeaderBytes:]
+	if _, first := SplitVersion(commands); Kind(first[0]) != KindFreeze {
 		compressedBytes = compressCommands(commands)
 	}
 	if compressedBytes > 0 {
@@ -96,8 +108,9 @@ func (b *EntryBuilder) Finish(threshold hlc.Timestamp) []byte {
 }
 
 // Encode returns a command as DecodeCommand reads it.
-func Encode(command Command) []byte {
+func Encode(command Command, version clusterversion.Version) []byte {
 	var c codec.Codec
+	c.SetClusterVersion(version)
 	encodeCommand(command, &c)
 	return c.Buffer()
 }
@@ -133,7 +146,9 @@ func (d *EntryDecoder) DecodeEntry(entry []byte) (threshold hlc.Timestamp, comma
 
 // DecodeCommand returns the first command in data and its size.
 func (d *Decoder) DecodeCommand(data []byte) (command Command, byteCount int, err error) {
-	d.decoder = codec.MakeDecoder(data)
+	version, remainder := SplitVersion(data)
+	d.decoder = codec.MakeDecoder(remainder)
+	d.decoder.SelectClusterVersion(version)
 	var kind Kind
 	switch codec.Uint(&d.decoder, &kind); kind {
 	case KindLock:
@@ -162,7 +177,8 @@ func (d *Decoder) DecodeCommand(data []byte) (command Command, byteCount int, er
 	case KindUnfreeze:
 		command = &Unfreeze{}
 	default:
-		return nil, 0, fmt.Errorf("%w: kind=%d is not a command", codec.ErrMalformed, kind)
+		d.decoder.Fail("kind=%d is not a command", kind)
+		return nil, 0, d.decoder.Err()
 	}
 	command.Code(&d.decoder)
 	return command, len(data) - len(d.decoder.Buffer()), d.decoder.Err()

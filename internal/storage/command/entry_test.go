@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -43,7 +44,7 @@ func TestEntryRoundTripsAndRejectsAnotherVersion(t *testing.T) {
 		}
 		remaining = remaining[byteCount:]
 	}
-	encoded[0]++
+	encoded[0] += 2 // The version between them is that of clusterversion.Rehearsal.
 	if _, _, err := new(command.EntryDecoder).DecodeEntry(encoded); !errors.Is(err, codec.ErrMalformed) || len(remaining) > 0 {
 		t.Fatalf("error=%v for version=%d with remaining_bytes=%d, expected ErrMalformed and 0", err, encoded[0], len(remaining))
 	}
@@ -83,14 +84,14 @@ func TestReusedDecoderKeepsNothingOfAnEarlierLock(t *testing.T) {
 		if random.IntN(2) == 0 {
 			sparse.Prepare.Staging = &command.Record{}
 		}
-		for _, encoded := range [][]byte{command.Encode(&full), command.Encode(&sparse)} {
+		for _, encoded := range [][]byte{command.Encode(&full, clusterversion.Latest), command.Encode(&sparse, clusterversion.Latest)} {
 			actual, _, err := reused.DecodeCommand(encoded)
-			if err != nil || !slices.Equal(command.Encode(actual), encoded) {
+			if err != nil || !slices.Equal(command.Encode(actual, clusterversion.Latest), encoded) {
 				t.Fatalf("error=%v command=%+v, expected the encoding %x", err, actual, encoded)
 			}
 		}
 		// The encoding omits the fields that a write does not use.
-		decoded, _, _ := reused.DecodeCommand(command.Encode(&sparse))
+		decoded, _, _ := reused.DecodeCommand(command.Encode(&sparse, clusterversion.Latest))
 		for _, write := range decoded.(*command.Lock).Prepare.Writes {
 			if write.Key = nil; !reflect.ValueOf(write).IsZero() {
 				t.Fatalf("write=%+v, expected the zero Write", write)

@@ -54,13 +54,13 @@ func FindFreeze(entry []byte) *Freeze {
 	var header entryHeader
 	c := codec.MakeDecoder(entry)
 	header.code(&c)
-	commands := c.Buffer()
+	_, commands := SplitVersion(c.Buffer())
 	if header.isCompressed || len(commands) == 0 || Kind(commands[0]) != KindFreeze {
 		return nil
 	}
-	freeze := &Freeze{}
-	if codec.Decode(commands[1:], freeze) != nil {
+	freeze, byteCount, err := new(Decoder).DecodeCommand(c.Buffer())
+	if err != nil || byteCount != len(c.Buffer()) {
 		return nil
 	}
-	return freeze
+	return freeze.(*Freeze)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -154,6 +155,7 @@ func (m *Prepare) Code(c *codec.Codec) {
 			m.Staging = new(Record)
 		}
 	}
+	c.CodeRehearsalField()
 	m.Transaction.Code(c)
 	codec.Uint(c, &m.Sequence)
 	codec.ReusedSlice(c, &m.Writes, (*kv.Write).Code)
@@ -181,27 +183,34 @@ func (m *Base) Code(c *codec.Codec) {
 	codec.Int(c, &m.Value)
 }
 
+// EncodedPrepare is a Prepare as its coordinator encoded it. During a finalization,
+// Version may be below that of the entry, and Data then cannot be copied.
+type EncodedPrepare struct {
+	Data    []byte
+	Version clusterversion.Version
+}
+
 // Lock is the command for an accepted Prepare.
 type Lock struct {
 	Prepare       Prepare
 	LockTimestamp hlc.Timestamp
 	Bases         []Base
-	// encodedPrepare is nil or the encoding of Prepare.
-	encodedPrepare []byte
+	// encodedPrepare is zero or the encoding of Prepare.
+	encodedPrepare EncodedPrepare
 }
 
-// ResetLock makes m the Lock of prepare, without bases. If encodedPrepare is not nil, it saves encoding prepare again.
-func (m *Lock) ResetLock(prepare *Prepare, encodedPrepare []byte, lockTimestamp hlc.Timestamp) {
+// ResetLock makes m the Lock of prepare, without bases. If encodedPrepare is not zero, it saves encoding prepare again.
+func (m *Lock) ResetLock(prepare *Prepare, encodedPrepare EncodedPrepare, lockTimestamp hlc.Timestamp) {
 	m.Prepare, m.encodedPrepare, m.LockTimestamp, m.Bases = *prepare, encodedPrepare, lockTimestamp, m.Bases[:0]
 }
 
 func (*Lock) GetKind() Kind { return KindLock }
 
 func (m *Lock) Code(c *codec.Codec) {
-	if m.encodedPrepare == nil {
+	if m.encodedPrepare.Version != c.GetClusterVersion() {
 		m.Prepare.Code(c)
 	} else {
-		c.Reset(append(c.Buffer(), m.encodedPrepare...))
+		c.Reset(append(c.Buffer(), m.encodedPrepare.Data...))
 	}
 	codec.Below(c, &m.LockTimestamp, m.Prepare.Transaction.ID.Deadline)
 	codec.ReusedSlice(c, &m.Bases, (*Base).Code)

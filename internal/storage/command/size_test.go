@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
@@ -27,7 +28,7 @@ func TestPrepareSizeCoversItsLockCommand(t *testing.T) {
 	} {
 		prepare.Transaction, prepare.Sequence, prepare.Generation = Transaction{RecordKey: key, Incarnation: math.MaxUint32, Priority: 1}, math.MaxUint32, math.MaxUint64
 		lock := &Lock{Prepare: prepare, LockTimestamp: 1, Bases: slices.Repeat([]Base{{WriteIndex: math.MaxUint32, Value: math.MinInt64}}, len(prepare.Writes))}
-		if encodedBytes := len(Encode(lock)); encodedBytes > prepare.CountBytes() || prepare.CountBytes() > limits.MaxPrepareBytes {
+		if encodedBytes := len(Encode(lock, clusterversion.Latest)); encodedBytes > prepare.CountBytes() || prepare.CountBytes() > limits.MaxPrepareBytes {
 			t.Errorf("%s: counted_bytes=%d, expected between encoded_bytes=%d and %d", name, prepare.CountBytes(), encodedBytes, limits.MaxPrepareBytes)
 		}
 	}

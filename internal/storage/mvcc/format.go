@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
@@ -18,7 +20,7 @@ import (
 // the log. Version 3 added the upper tier, version 4 the log entries of version 2, version 5
 // those of version 3, the format marker and the tables' checksum lists, version 6 the nonces that depend on
 // the incarnation, the command RaiseAdds and the directories of version 3, and version 7 the formats of cluster
-// version 1. A store of an earlier version is valid as it is.
+// version 1. Each later cluster version has the next number, which only MarkClusterVersion writes. A store of an earlier version is valid as it is.
 const (
 	formatVersion    = 7
 	minFormatVersion = 2
@@ -39,22 +41,38 @@ func readFormatMarker(options Options) (markedVersion int, err error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return 0, nil
 	}
+	maxVersion := getFormatVersion(cmp.Or(options.MaxClusterVersion, clusterversion.GetSupported().Max))
 	for _, name := range names {
 		suffix, isMarker := strings.CutPrefix(name, tablefs.FormatMarkerPrefix)
 		if !isMarker {
 			continue
 		}
 		version, err := strconv.Atoi(suffix)
-		if err != nil || version > formatVersion {
-			return 0, newFormatVersionError(suffix)
+		if err != nil || version > maxVersion {
+			return 0, newFormatVersionError(suffix, maxVersion)
 		}
 		markedVersion = max(markedVersion, version)
 	}
 	return markedVersion, err
 }
 
-func newFormatVersionError(version string) error {
-	return fmt.Errorf("store has format_version=%s, expected %d to %d", version, minFormatVersion, formatVersion)
+func newFormatVersionError(version string, maxVersion int) error {
+	return fmt.Errorf("store has format_version=%s, expected %d to %d; run the later release that has upgraded it", version, minFormatVersion, maxVersion)
+}
+
+func getFormatVersion(version clusterversion.Version) int {
+	return formatVersion + int(version-clusterversion.Initial)
+}
+
+// ReadClusterVersion returns the lowest cluster version that a binary needs to open the store.
+func (s *Store) ReadClusterVersion() (clusterversion.Version, error) {
+	markedVersion, err := readFormatMarker(s.options)
+	return clusterversion.Initial + clusterversion.Version(max(markedVersion-formatVersion, 0)), err
+}
+
+// MarkClusterVersion durably makes every binary below version reject the store unopened. It blocks.
+func (s *Store) MarkClusterVersion(version clusterversion.Version) error {
+	return createEmptyFile(s.options, tablefs.FormatMarkerPrefix+strconv.Itoa(getFormatVersion(version)))
 }
 
 func writeFormatMarker(options Options) error {
@@ -89,7 +107,7 @@ func (s *Store) checkFormatVersion() error {
 	case err != nil:
 		return err
 	case found && (len(stored) != 1 || stored[0] < minFormatVersion || stored[0] > formatVersion):
-		return newFormatVersionError(fmt.Sprintf("%d", stored))
+		return newFormatVersionError(fmt.Sprintf("%d", stored), formatVersion)
 	case found && stored[0] == formatVersion:
 		return nil
 	}

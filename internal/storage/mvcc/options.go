@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -31,6 +32,8 @@ type Options struct {
 	Directory string
 	// FS is the file system; nil is the disk.
 	FS vfs.FS
+	// MaxClusterVersion is the highest version whose stores may be opened; 0 is that of the binary.
+	MaxClusterVersion clusterversion.Version
 	// CacheBytes limits the block cache; 0 is 256 MiB. The version cache adds a
 	// quarter as much. Both grow on use.
 	CacheBytes int64

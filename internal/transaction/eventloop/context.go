@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -27,9 +28,12 @@ type Context struct {
 	Clock         *hlc.Clock
 	Liveness      *liveness.Tracker
 	Directory     *directory.Directory
-	Random        *rand.Rand
-	Metrics       *metrics.Set
-	Logger        *slog.Logger
+	// Version is the cluster version that the loop writes. Only a finalized version is ever written, so
+	// the loop takes the highest of its directory, of the messages that it handles and of the groups that it leads.
+	Version clusterversion.Version
+	Random  *rand.Rand
+	Metrics *metrics.Set
+	Logger  *slog.Logger
 	// Send encodes a message for any node, this one included, so the caller may reuse it.
 	// It never calls back.
 	Send func(to kv.NodeID, envelope wire.Envelope)
@@ -58,6 +62,9 @@ type Context struct {
 
 // GetBatchInstant returns Now for a trace.
 func (c *Context) GetBatchInstant() tracing.Instant { return tracing.MakeInstant(c.Now) }
+
+// ObserveVersion raises Version to one that is known to be finalized.
+func (c *Context) ObserveVersion(version clusterversion.Version) { c.Version = max(c.Version, version) }
 
 // DefaultPieceBytes take a loop 1 to 2 ms.
 const DefaultPieceBytes = 512 << 10

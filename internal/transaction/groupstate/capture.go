@@ -3,6 +3,7 @@ package groupstate
 import (
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -12,6 +13,7 @@ import (
 // resolution markers and the chunks of deltas, which can be megabytes, instead of copying them.
 type Capture struct {
 	source            *State
+	version           clusterversion.Version
 	threshold         hlc.Timestamp
 	resolutionMarkers kv.TransactionSet
 	remainder         codec.Codec
@@ -20,7 +22,8 @@ type Capture struct {
 
 // CaptureState returns a Capture, which must be released on the state's event loop.
 func (s *State) CaptureState() *Capture {
-	capture := &Capture{source: s, threshold: s.threshold, resolutionMarkers: s.resolutionMarkers.AcquireView(), counters: s.counters.cloneCounters()}
+	capture := &Capture{source: s, version: s.version, threshold: s.threshold, resolutionMarkers: s.resolutionMarkers.AcquireView(), counters: s.counters.cloneCounters()}
+	capture.remainder.SetClusterVersion(s.version)
 	s.codeRemainder(&capture.remainder)
 	return capture
 }
@@ -42,7 +45,8 @@ func (p *Capture) CountCopiedBytes() int {
 
 // Code appends the encoding of the captured State. It cannot decode.
 func (p *Capture) Code(c *codec.Codec) {
-	codec.Fixed(c, &p.threshold)
+	defer c.SetClusterVersion(c.GetClusterVersion())
+	codeHeader(c, &p.version, &p.threshold)
 	p.resolutionMarkers.Code(c)
 	// Growing by append would allocate five times the size of millions of deltas.
 	byteCount := p.CountCopiedBytes() + trailerBytes

@@ -159,6 +159,7 @@ func (s *State) applyUnfreeze(unfreeze *command.Unfreeze) error {
 // newHandoverState returns a State that has spans and no transactions. Of the resolution markers it has only the fences.
 func (s *State) newHandoverState(spans kv.SpanSet) *State {
 	handoverState := New(s.Workspace)
+	handoverState.version = s.version
 	handoverState.threshold, handoverState.fences, handoverState.ownership.Spans = s.threshold, s.fences, spans
 	handoverState.ownership.Recording = s.ownership.Recording
 	return handoverState
@@ -214,7 +215,7 @@ func (s *State) IsHandoverStateAbove(spans kv.SpanSet, maxBytes int) bool {
 			case beyond.Prepare.IsEmpty():
 				byteCount += len(encoded) + limits.ItemOverheadBytes
 			default:
-				byteCount += len(command.Encode(&within)) + limits.ItemOverheadBytes
+				byteCount += len(command.Encode(&within, s.version)) + limits.ItemOverheadBytes
 			}
 			if byteCount > maxBytes {
 				return true
@@ -259,7 +260,8 @@ func partitionLock(lock *command.Lock, encoded []byte, spans kv.SpanSet) (inside
 	case beyond.Prepare.IsEmpty():
 		return encoded, nil
 	default:
-		return command.Encode(&within), command.Encode(&beyond)
+		version, _ := command.SplitVersion(encoded)
+		return command.Encode(&within, version), command.Encode(&beyond, version)
 	}
 }
 
@@ -275,6 +277,7 @@ func (s *State) mergeHandoverState(encoded []byte, provideBases func(handoverSta
 	s.mergeChangeRecording(handoverState)
 	s.ownership.Spans = kv.MakeSpanSet(kv.MergeSpans(slices.Concat(s.ownership.Spans.ListSpans(), handoverState.ownership.Spans.ListSpans())))
 	s.threshold = max(s.threshold, handoverState.threshold)
+	s.version = max(s.version, handoverState.version)
 	for id := range handoverState.fences.IterateIDs() {
 		s.addFence(id)
 	}

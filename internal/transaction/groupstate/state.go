@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -51,6 +52,8 @@ func NewWorkspace(session *mvcc.Session, metricSet *metrics.Set, pieceBytes int)
 type State struct {
 	*Workspace
 
+	// version is the result of GetVersion, or zero.
+	version clusterversion.Version
 	// threshold is at or above every timestamp in the applied entries.
 	threshold    hlc.Timestamp
 	transactions hashtable.Table[transactionState]
@@ -84,6 +87,7 @@ func (s *State) Apply(entry []byte) error {
 	if err != nil {
 		return err
 	}
+	s.version = max(s.version, command.GetEntryVersion(entry))
 	s.resetSumBudget(entry, len(commands) > 0)
 	for len(commands) > 0 {
 		var window []decodedCommand
@@ -323,13 +327,15 @@ func (s *State) ListDirectoryChanges(version uint64) [][]byte {
 
 // Code implements codec.Value. Decoding needs a State from New.
 func (s *State) Code(c *codec.Codec) {
-	codec.Fixed(c, &s.threshold)
+	defer c.SetClusterVersion(c.GetClusterVersion())
+	codeHeader(c, &s.version, &s.threshold)
 	s.resolutionMarkers.Code(c)
 	s.codeRemainder(c)
 	s.counters.code(c)
 }
 
 func (s *State) codeRemainder(c *codec.Codec) {
+	c.CodeRehearsalField()
 	s.fences.Code(c)
 	s.ownership.code(c)
 	s.directoryChanges.Code(c)

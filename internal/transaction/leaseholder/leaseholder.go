@@ -119,6 +119,8 @@ func New(services *Services, group kv.GroupID, replica Replica, state *groupstat
 		Services: services, group: group, replica: replica, state: state,
 		locks: locktable.New(&services.lockPool), next: services.freeProposals.Take(),
 	}
+	l.Context.ObserveVersion(state.GetVersion())
+	l.entry.Version = &l.Context.Version
 	l.adoptTransactions(state.ListTransactions())
 	for index, p := range l.participantOrder {
 		p.since, p.isOverdue = p.since-pacing.WatchDelay, true // The transaction predates the term.

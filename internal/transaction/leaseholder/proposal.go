@@ -174,7 +174,7 @@ func (l *Leaseholder) proposeDueEntry() {
 	l.replica.Propose(data, proposed.acknowledgements)
 	// A loop may lead thousands of groups, so one with no other entry or transaction keeps at most maxIdleBufferBytes.
 	if cap(data) > targetEntryBytes || (cap(data) > maxIdleBufferBytes && len(l.proposed) == 1 && len(l.participantOrder) <= 1) {
-		l.entry = command.EntryBuilder{}
+		l.entry = command.EntryBuilder{Version: l.entry.Version}
 	}
 }
 

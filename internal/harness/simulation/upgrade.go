@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
+	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
+	"github.com/lemonfield-pay/parakv/internal/cluster/upgrade"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// NextVersion is the highest cluster version of a host with Host.HasNextRelease.
+const NextVersion = clusterversion.Version(clusterversion.Rehearsal)
+
+func (h *Host) getSupportedVersions() clusterversion.Range {
+	if h.HasNextRelease {
+		return clusterversion.Range{Min: clusterversion.Latest, Max: NextVersion}
+	}
+	return clusterversion.Range{Min: clusterversion.Earliest, Max: clusterversion.Latest}
+}
+
+// NeedsNextRelease reports whether the present release would exit on the host's disk.
+func (h *Host) NeedsNextRelease() bool {
+	return mvcc.CheckFormatMarker(mvcc.Options{Directory: storeDirectory, FS: h.disk.store, MaxClusterVersion: clusterversion.Latest}) != nil
+}
+
+// StartFinalization runs `parakv upgrade finalize` on a running host. It calls done unless the host crashes first.
+func (h *Host) StartFinalization(done func(error)) {
+	p := h.process
+	p.execute(func() { p.node.FinalizeUpgrade(done) })
+}
+
+// FinalizeUpgrade runs the cluster until a finalization on the host has ended, and returns its result.
+func (c *Cluster) FinalizeUpgrade(host *Host) error { return c.runCommand(host.StartFinalization) }
+
+// GetUpgradeStatus runs the cluster until a running host has the reports of the others.
+func (c *Cluster) GetUpgradeStatus(host *Host) (status *parakvv1.UpgradeStatus, err error) {
+	host.GetNode().CollectLoadReport(func(reports *placement.LoadReport) { status = upgrade.DescribeStatus(reports) })
+	err = c.RunUntil(inspectionTimeout, func() bool { return status != nil })
+	return status, err
+}
+
+// upgradeFormerMember reports whether rejection is that of a node for which no finalization had to wait.
+// An operator then installs the next release, with which the node learns that it has left.
+func (h *Host) upgradeFormerMember(rejection error) bool {
+	listed := h.cluster.GetLatestDirectory().FindNode(h.GetID())
+	if !errors.Is(rejection, clusterversion.ErrUnsupported) || listed == nil || listed.HasAddress() {
+		return false
+	}
+	h.Crash(CrashProcess)
+	h.HasNextRelease, h.decommissionedAt = true, h.cluster.now
+	h.Restart()
+	return true
+}
+
+// executeUpgradeRound runs a round of load and faults, in which the hosts change between both releases,
+// and finalizations meet crashes, missing nodes and downgrades. It then completes the upgrade.
+func (r *run) executeUpgradeRound() error {
+	c, random := r.cluster, r.operatorRandom
+	// schedule runs step at a random time between two fractions of the round.
+	schedule := func(earliest, latest float64, step func()) {
+		c.Schedule(time.Duration((earliest+random.Float64()*(latest-earliest))*float64(r.scenario.roundDuration)), step)
+	}
+	for _, host := range c.Hosts {
+		schedule(0, 0.2, func() { r.changeRelease(host, true) })
+		schedule(0.2, 0.3, func() { r.changeRelease(host, random.sampleChance(0.6)) })
+		schedule(0.3, 0.45, func() { r.changeRelease(host, true) })
+		schedule(0.7, 0.8, func() { r.changeRelease(host, true) })
+	}
+	for range random.sampleInteger(1, 5) {
+		schedule(0.4, 0.9, r.disturbFinalization)
+	}
+	if err := r.executeRound(dataLossNone); err != nil {
+		return err
+	}
+	return r.completeUpgrade()
+}
+
+// changeRelease restarts a running host that has the other release.
+func (r *run) changeRelease(host *Host, isNext bool) {
+	if host.HasNextRelease != isNext {
+		r.restartWithRelease(host, isNext)
+	}
+}
+
+func (r *run) restartWithRelease(host *Host, isNext bool) {
+	if host.process == nil {
+		return
+	}
+	end := r.injector.startFault("release_change", fault{func(i *injector) func() {
+		i.stopHost(host)
+		host.HasNextRelease = isNext || host.NeedsNextRelease()
+		return host.Restart
+	}, true})
+	r.cluster.Schedule(r.operatorRandom.sampleDuration(time.Millisecond, 300*time.Millisecond), end)
+}
+
+// disturbFinalization starts a finalization, and may stop or downgrade a host in the middle of it.
+func (r *run) disturbFinalization() {
+	c, random := r.cluster, r.operatorRandom
+	if host := sampleElement(random, c.Hosts...); host.process != nil {
+		host.StartFinalization(func(err error) {
+			c.tracer.writeLine("%v finalized error=%v", host, err)
+			if err == nil {
+				r.injector.faultCounts["finalization"]++
+			} else {
+				r.injector.faultCounts["finalization_refused"]++
+			}
+		})
+	}
+	if random.sampleChance(0.6) {
+		c.Schedule(random.sampleDuration(time.Millisecond, 60*time.Millisecond), func() {
+			r.restartWithRelease(sampleElement(random, c.Hosts...), random.sampleChance(0.5))
+		})
+	}
+}
+
+// completeUpgrade requires that a healed cluster finalizes, and that every store and replica takes the version.
+func (r *run) completeUpgrade() error {
+	c := r.cluster
+	for _, host := range c.Hosts {
+		r.changeRelease(host, true)
+	}
+	r.injector.healFaults()
+	if err := c.WaitUntilConverged(convergenceTimeout); err != nil {
+		return err
+	}
+	var operator *Host
+	for _, host := range c.Hosts {
+		if !host.destroyed {
+			operator = host
+		}
+	}
+	if err := errors.Join(c.FinalizeUpgrade(operator), c.WaitUntilConverged(convergenceTimeout)); err != nil {
+		return err
+	}
+	return c.WaitUntilFinalized(operator)
+}
+
+// WaitUntilFinalized runs the cluster until every node is marked for NextVersion, and writes it in all its replicas.
+func (c *Cluster) WaitUntilFinalized(observer *Host) error {
+	isBehind := func(node *parakvv1.NodeVersions) bool {
+		return min(node.MarkedVersion, node.WrittenVersion) < uint32(NextVersion)
+	}
+	for deadline := c.now + inspectionTimeout; ; {
+		status, err := c.GetUpgradeStatus(observer)
+		if err != nil || !slices.ContainsFunc(status.Nodes, isBehind) {
+			return err
+		}
+		if c.now >= deadline {
+			return fmt.Errorf("%w: a node is below cluster_version=%d: %v", ErrTimeout, NextVersion, status)
+		}
+		if err := c.RunFor(convergencePollInterval); err != nil {
+			return err
+		}
+	}
+}
