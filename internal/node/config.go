@@ -69,6 +69,9 @@ type Config struct {
 	AlternatesShardMerge bool
 	// ToleratedStall is as in liveness.Config.
 	ToleratedStall time.Duration
+	// MaxVerificationPause, unless it is zero, shortens the pauses of the background verification.
+	// It is for the simulation, whose faults last for less than one of them.
+	MaxVerificationPause time.Duration
 	// MaxActiveRequests is the highest sum of the admission windows of the loops.
 	MaxActiveRequests int
 	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.

@@ -103,6 +103,8 @@ func (c *controlLoop) handle(envelope *wire.Envelope) {
 		c.taskLoop.Marker.RaiseMarker(body.MarkVersion, func() { c.respondToLoadReportRequest(from, body) })
 	case *wire.NodeReport:
 		c.placer.HandleReport(envelope.From, body)
+	case *wire.Verification:
+		c.verifier.HandleMessage(envelope, body)
 	case *wire.DirectoryRequest:
 		c.directoryCache.HandleRequest(envelope.From, body)
 	case *wire.DirectoryOffer:
@@ -129,6 +131,7 @@ func (c *controlLoop) tick() {
 		c.orphanSweeper.StartIfDue()
 		c.replaceLogOnlyNodeIfApproved()
 		c.placer.Tick()
+		c.verifier.Tick()
 	}
 }
 

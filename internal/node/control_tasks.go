@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/control"
+	"github.com/lemonfield-pay/parakv/internal/node/verification"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
@@ -25,6 +26,7 @@ type controlTasks struct {
 	statistics     *control.StatisticsCollector
 	diskMonitor    *control.DiskMonitor
 	orphanSweeper  *control.OrphanSweeper
+	verifier       *verification.Verifier
 	// checkpointer and collector are set once the log is open.
 	checkpointer *control.Checkpointer
 	collector    *control.Collector
@@ -47,6 +49,7 @@ func (c *controlLoop) createTasks(stored control.StoredDirectory) {
 	c.placer = control.NewPlacer(c.taskLoop, c.directoryCache)
 	c.statistics = control.NewStatisticsCollector(c.taskLoop, n.config.SpanSizes)
 	c.diskMonitor = control.NewDiskMonitor(c.taskLoop, n.registry, n.config.ReadDiskUsage)
+	c.verifier = verification.NewVerifier(c.taskLoop, c.directoryCache, c.placer.IsLeading, n.config.MaxVerificationPause)
 	c.orphanSweeper = control.NewOrphanSweeper(c.taskLoop, n.registry)
 }
 

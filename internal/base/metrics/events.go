@@ -106,6 +106,16 @@ var (
 	SteadyEntrySyncedLate     = defineEvent("steady_entry_synced_late")
 )
 
+// Events of the verification of replicas and routes.
+var (
+	GroupVerified  = defineEvent("group_verified")
+	RowVerified    = defineEvent("row_verified")
+	DigestDiffered = defineEvent("digest_differed")
+	RowRepaired    = defineEvent("row_repaired")
+	RouteDiffered  = defineEvent("route_differed")
+	RouteRepaired  = defineEvent("route_repaired")
+)
+
 // Events of the store.
 var (
 	CollectionFinished    = defineEvent("garbage_collection_finished")

@@ -135,6 +135,8 @@ func (r *round) continueMerges() {
 			if r.next.Groups[id].IsColocated(&r.next.Groups[m.target]) && !r.hasLeavingReplica(id) && r.isIdle(id) && r.isIdle(m.target) {
 				r.recordEdit(r.next.RequestHandover(id, m.target, slices.Collect(r.next.IterateRangeIndexes(id))))
 			}
+		case r.groups[id] != nil && r.groups[id].OwnsKeys:
+			// The directory is wrong, and verification repairs it.
 		case m.emptySince == 0:
 			m.emptySince = r.now
 		case r.now-m.emptySince >= removalDelay:

@@ -23,6 +23,8 @@ var zoneNames = [directory.ReplicaCount]string{"a", "b", "c"}
 // Config describes a new cluster. The zero value is three nodes and one range.
 type Config struct {
 	Seed uint64
+	// MaxVerificationPause is as in node.Config.
+	MaxVerificationPause time.Duration
 	// NodeCount nodes are assigned to the three zones in turn.
 	NodeCount int
 	SplitKeys []string
@@ -49,6 +51,9 @@ type Config struct {
 
 // Cluster is a set of simulated hosts and the network between them.
 type Cluster struct {
+	// HasInjectedDifference permits verification to find differences between replicas or in routes.
+	HasInjectedDifference bool
+
 	scheduler
 	// Hosts only grows. Hosts[i] starts as the node with ID i+1.
 	Hosts   []*Host

@@ -85,6 +85,7 @@ func (c *Cluster) WaitUntilConverged(timeout time.Duration) error {
 		for _, replicas := range groups {
 			c.compareData(replicas)
 		}
+		c.checkVerificationEvents()
 		return c.describeOrphanedRow(d)
 	})
 }

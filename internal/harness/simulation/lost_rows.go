@@ -18,9 +18,5 @@ func (h *Host) LoseRows() {
 
 // ClearRows durably deletes the rows of span from the running node's store, without a mark.
 func (h *Host) ClearRows(span kv.Span) {
-	session := h.process.store.NewSession()
-	defer session.Close()
-	session.ClearSpans([]kv.Span{span})
-	session.Commit()
-	h.FlushStore()
+	h.EditStore(func(session *mvcc.Session) { session.ClearSpans([]kv.Span{span}) })
 }

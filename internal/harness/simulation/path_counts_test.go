@@ -78,6 +78,8 @@ var minPathCounts = map[string]uint64{
 	"event.request_resent":                    100,
 	"event.request_shed":                      50,
 	"event.rollback_detected":                 1,
+	"event.row_repaired":                      10,
+	"event.row_verified":                      10_000,
 	"event.snapshot_installed":                50,
 	"event.snapshot_sent":                     50,
 	"event.steady_entry_synced_late":          20,

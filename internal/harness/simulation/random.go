@@ -18,6 +18,7 @@ const (
 	streamOperator
 	streamFeedScenario
 	streamFeedConsumers
+	streamVerification
 )
 
 type random struct{ *rand.Rand }

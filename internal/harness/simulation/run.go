@@ -49,6 +49,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		fmt.Fprintf(trace, "scenario %+v\n", *s)
 	}
 	s.config.Trace = trace
+	s.config.MaxVerificationPause = sampleVerificationPause(seed)
 	cluster, err := NewCluster(s.config)
 	if err != nil {
 		return Result{}, err
@@ -115,7 +116,10 @@ func (r *run) executePhases() error {
 	if err := r.finishFeedConsumers(); err != nil {
 		return err
 	}
-	return r.cluster.WaitUntilConverged(convergenceTimeout)
+	if err := r.cluster.WaitUntilConverged(convergenceTimeout); err != nil {
+		return err
+	}
+	return r.executeVerificationRound()
 }
 
 // executeRound runs clients under faults and heals the cluster. It then waits

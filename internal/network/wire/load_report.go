@@ -68,6 +68,8 @@ type GroupReport struct {
 	HealthyVoters []kv.ReplicaID
 	// IsChanging is set while the group has a learner or a membership change.
 	IsChanging bool
+	// OwnsKeys is set if the group serves any key, whatever the directory routes to it.
+	OwnsKeys bool
 	// MembershipVersion is the directory version behind the latest membership change.
 	MembershipVersion uint64
 	// RangeCount, Bytes and Load sum the ranges that are measured.
@@ -82,6 +84,7 @@ func (m *GroupReport) Code(c *codec.Codec) {
 	codec.UintSlice(c, &m.Voters)
 	codec.UintSlice(c, &m.HealthyVoters)
 	c.Bool(&m.IsChanging)
+	c.Bool(&m.OwnsKeys)
 	codec.Uint(c, &m.MembershipVersion)
 	codec.Uint(c, &m.RangeCount)
 	codec.Uint(c, &m.Bytes)

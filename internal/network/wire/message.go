@@ -89,6 +89,7 @@ const (
 	KindNodeReport
 	KindLagReport
 	KindOutageReport
+	KindVerification
 )
 
 // IsRequest reports whether the message is a request to a leaseholder.

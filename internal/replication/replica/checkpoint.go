@@ -156,6 +156,7 @@ func (r *Replica) restoreAppliedState(restored appliedState) {
 	r.log.ResetTo(r.appliedIndex, r.appliedTerm)
 	r.backlog.reset(r.appliedIndex)
 	r.setMembership(restored.membership)
+	r.host.config.Registry.setOwnership(r.group, r.state.GetOwnership())
 	r.publishDirectory()
 }
 

@@ -47,6 +47,9 @@ type Description struct {
 	HasRowGaps bool
 	// IsLeaderless is set if it has no lease and supports no live leader.
 	IsLeaderless bool
+	// HasDifference is as in Verdict. VerifiedAt is the monotonic time at which the last comparison ended, or zero.
+	HasDifference bool
+	VerifiedAt    time.Duration
 }
 
 // DescribeReplicas appends a Description of each replica.
@@ -64,6 +67,7 @@ func (h *Host) DescribeReplicas(descriptions []Description) []Description {
 		d.AwaitedNodes, d.IsCommitStalled, d.IsContradicted = r.listAwaitedNodes(), r.isCommitStalled(), r.isContradicted
 		d.HasRowGaps, d.IsLeaderless = r.hasRowGaps(), !d.HasLease && r.getLiveLeader() == 0
 		d.LockCount, d.RecordCount, d.StagingCoordinators = r.state.CountLocksAndRecords()
+		d.HasDifference, d.VerifiedAt = r.verification.HasDifference, r.verification.finishedAt
 		d.StagingCount = len(d.StagingCoordinators)
 		descriptions = append(descriptions, d)
 	}

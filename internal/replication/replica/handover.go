@@ -107,6 +107,8 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 	case !r.AreFollowersHealthy() || r.leadership.proposedVoters != nil || len(r.membership.Learners) > 0 || r.membership.isJoint():
 		// Only the voters confirm a Freeze. Another member could apply earlier entries to rows that its node has cleared.
 		run.isTargetReady = false
+	case r.verification.HasDifference:
+		// The target would not know that its voters must stay.
 	case !r.isKnownToAllVoters(run.id):
 		// After an abandonment of this node, another must return the request to the system group.
 	case run.isTargetReady && r.state.CountSpanDeltas(requested.Spans) > r.state.GetForcedSumLimit():
@@ -192,7 +194,7 @@ func (r *Replica) callForHandover(group kv.GroupID, request wire.Message, handle
 
 // observeHandover follows the application of a handover command.
 func (r *Replica) observeHandover(event *groupstate.HandoverEvent) {
-	r.host.config.Registry.serial.Add(1)
+	r.host.config.Registry.setOwnership(r.group, r.state.GetOwnership())
 	if event.IsFreeze && !r.receiver.isInstalling {
 		// The spans may now be cleared, and imported again without their history. The
 		// checkpoint is durable whenever that is, so no replay writes to them afterwards.

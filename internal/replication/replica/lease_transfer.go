@@ -31,6 +31,9 @@ func (r *Replica) rebalanceLease() bool {
 	candidates := r.context.Directory.ListLeaseCandidates(r.group)
 	mayKeepLease := slices.Contains(candidates, r.id)
 	switch {
+	case mayKeepLease && r.isKnownIncomplete(r.id):
+		r.transferLeaseToCompleteReplica()
+		return true
 	case mayKeepLease && r.isRepairing():
 		return true // A transfer would cancel the snapshot and delay the promotion.
 	case mayKeepLease:
@@ -43,7 +46,7 @@ func (r *Replica) rebalanceLease() bool {
 	isPending := false
 	for _, id := range candidates {
 		f := r.findFollower(id)
-		if f == nil || !r.hasPromise(f) || (mayKeepLease && !r.mayReturnLeaseTo(id)) {
+		if f == nil || !r.hasPromise(f) || (mayKeepLease && (!r.mayReturnLeaseTo(id) || r.isKnownIncomplete(id))) {
 			continue
 		}
 		isPending = true

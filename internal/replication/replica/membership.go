@@ -113,6 +113,7 @@ func (r *Replica) reconcileMembership() bool {
 		// again. That is safe once no leader with an older directory can remove it, which
 		// this change without effect ensures.
 		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddNode, leaving))
+	case r.mayHaveOnlyCopy(leaving):
 	case !r.membership.contains(joining):
 		r.proposeMembershipChange(voters, makeChange(raftpb.ConfChangeAddLearnerNode, joining))
 	case !r.mayPromote(r.findFollower(joining), leaving):

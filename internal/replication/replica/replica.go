@@ -95,6 +95,8 @@ type Replica struct {
 	replacement replacement
 	// receivedAppends serves only traces.
 	receivedAppends []receivedAppend
+	// verification has the latest result of the comparison of the group's replicas.
+	verification verificationState
 	// unlistedPeer sent the latest wire.MembershipQuery.
 	unlistedPeer kv.ReplicaID
 

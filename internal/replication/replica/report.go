@@ -22,6 +22,7 @@ func (h *Host) AddToReport(report *wire.NodeReport) {
 		group := wire.GroupReport{
 			Group: r.group, Voters: voters, HealthyVoters: voters, MembershipVersion: r.membership.DirectoryVersion,
 			IsChanging: len(r.membership.Learners) > 0 || r.membership.isJoint() || r.leadership.proposedVoters != nil,
+			OwnsKeys:   r.state.GetOwnership().Spans.CountSpans() > 0,
 		}
 		isUnhealthy := func(id kv.ReplicaID) bool { return id != r.id && !r.isReadyToLead(r.findFollower(id)) }
 		if slices.ContainsFunc(group.Voters, isUnhealthy) {

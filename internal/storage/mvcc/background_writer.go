@@ -27,6 +27,8 @@ type backgroundWriter struct {
 	store *Store
 	// clearCount is Store.clearCount when the work began.
 	clearCount uint64
+	// requiredHorizons, if set, must still be the store's at each commit.
+	requiredHorizons *Horizons
 }
 
 func (s *Store) newBackgroundWriter() backgroundWriter {
@@ -44,6 +46,9 @@ func (w *backgroundWriter) commitOperations() error {
 	return w.store.commitInBackground(&w.Batch, func() error {
 		if w.store.clearCount.Load() != w.clearCount {
 			return ErrSpansCleared
+		}
+		if w.requiredHorizons != nil && w.store.GetHorizons() != *w.requiredHorizons {
+			return ErrHorizonsChanged
 		}
 		return nil
 	})

@@ -2,12 +2,10 @@ package hazards
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -32,15 +30,10 @@ func TestReplicaThatWasCopiedWithoutARowServesIt(t *testing.T) {
 	incomplete.ClearRows(kv.Span{Start: []byte(bobSavings), End: []byte(carol)})
 	s.runFor(detectionPeriod)
 	s.transferLease(bob, incomplete)
-	testcheck.ExpectFailure(t, "A replica that an earlier build copied can lack rows", s.checkSavings())
-
-	// A rebuild from complete replicas has the row.
-	incomplete.Wipe()
-	s.healFaults()
 	s.requireSuccess(s.checkSavings())
 }
 
-// The repair in docs/operations.md relies on this, whichever replica holds the lease.
+// An application can overwrite a key on which the replicas differ, whichever replica holds the lease.
 func TestWriteRepairsAKeyThatOnlyOneReplicaHas(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
 		for _, leaseholderHasRow := range []bool{false, true} {
@@ -73,25 +66,24 @@ func TestWriteRepairsAKeyThatOnlyOneReplicaHas(t *testing.T) {
 	}
 }
 
-// The edit leaves the state that followed a join with amended routes: the handover has ended, and its range has the source's route.
-func TestRangeThatTheDirectoryRoutesToItsFormerGroupIsServed(t *testing.T) {
-	s := startScript(t).openSavings()
+// misrouteSavings leaves the state that followed a join with amended routes: a handover
+// to the group of carol has ended, and its range has the source's route.
+func (s *script) misrouteSavings() {
+	s.Helper()
+	s.cluster.HasInjectedDifference = true
 	reports := s.holdMessages(messages{class: matchKinds(wire.KindHandoverReport)})
 	s.requestHandover(bobSavings, s.findGroup(carol))
 	reports.awaitMessage()
-	accepted := s.cluster.GetLatestDirectory().Handovers[0]
 	s.editDirectory(func(next *directory.Directory) error {
 		next.Handovers = nil
 		return nil
 	})
 	reports.releaseMessages()
-	s.runFor(detectionPeriod)
-	testcheck.ExpectFailure(t, "A directory from an earlier build can route a range to its former group", s.checkSavings())
+}
 
-	// The script's final comparison needs correct routes.
-	s.editDirectory(func(next *directory.Directory) error {
-		next.Handovers = append(slices.Clip(next.Handovers), accepted)
-		next.FinishHandover(accepted.Source, accepted.ID, true)
-		return nil
-	})
+func TestRangeThatTheDirectoryRoutesToItsFormerGroupIsServed(t *testing.T) {
+	s := startScript(t).openSavings()
+	s.misrouteSavings()
+	s.runFor(detectionPeriod)
+	s.requireSuccess(s.checkSavings())
 }

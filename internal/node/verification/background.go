@@ -1,0 +1,124 @@
+package verification
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+const (
+	// A node reads firstRoundBytesPerSecond of rows, the rate of the scrub, until it has compared
+	// its groups once since its start. It then reads bytesPerSecond.
+	firstRoundBytesPerSecond = 8 << 20
+	bytesPerSecond           = 2 << 20
+	// roundPause precedes each round.
+	roundPause = 10 * time.Second
+	// Route checks have a longer interval in a large directory, since their cost grows with it.
+	routeCheckInterval         = 10 * time.Second
+	routeCheckIntervalPerRange = 50 * time.Microsecond
+	// routeRecheckInterval follows a check that found a difference.
+	routeRecheckInterval = time.Second
+)
+
+// background is the state of the continuous verification. A round runs one pass for
+// each group that is assigned to the node, one after another.
+type background struct {
+	maxPause time.Duration
+	// nextRoundAt is zero until the node is ready.
+	nextRoundAt      time.Duration
+	isInRound        bool
+	hasFinishedRound bool
+	remainingGroups  []kv.GroupID
+	// stalledPasses continue in the next round.
+	stalledPasses map[kv.GroupID]*pass
+
+	nextRouteCheckAt time.Duration
+	isCheckingRoutes bool
+}
+
+func (v *Verifier) startRoundIfDue() {
+	b := &v.background
+	if b.nextRoundAt == 0 {
+		b.nextRoundAt, b.stalledPasses = v.loop.Now+min(roundPause, b.maxPause), map[kv.GroupID]*pass{}
+	}
+	if b.isInRound || v.loop.Now < b.nextRoundAt {
+		return
+	}
+	b.isInRound = true
+	for _, group := range v.loop.Directory.Groups {
+		if v.isAssigned(group.ID) {
+			b.remainingGroups = append(b.remainingGroups, group.ID)
+		}
+	}
+	maps.DeleteFunc(b.stalledPasses, func(group kv.GroupID, _ *pass) bool { return !v.isAssigned(group) })
+	// In random order, a node that restarts often still covers all its groups.
+	groups := b.remainingGroups
+	v.loop.Random.Shuffle(len(groups), func(left, right int) { groups[left], groups[right] = groups[right], groups[left] })
+	v.continueRound()
+}
+
+// isAssigned selects one node of each data group, whichever holds the lease.
+func (v *Verifier) isAssigned(group kv.GroupID) bool {
+	replicas := v.loop.Directory.Groups[group].Replicas
+	if group == kv.SystemGroupID || len(replicas) == 0 {
+		return false
+	}
+	return slices.Sorted(slices.Values(replicas))[int(group)%len(replicas)].Node() == v.loop.NodeID
+}
+
+func (v *Verifier) continueRound() {
+	b := &v.background
+	if len(b.remainingGroups) == 0 {
+		b.isInRound, b.hasFinishedRound, b.nextRoundAt = false, true, v.loop.Now+min(roundPause, b.maxPause)
+		return
+	}
+	group := b.remainingGroups[0]
+	b.remainingGroups = b.remainingGroups[1:]
+	p := b.stalledPasses[group]
+	delete(b.stalledPasses, group)
+	if p == nil {
+		p = v.newPass(group, passConfig{getPagePause: b.getPagePause, onEnd: func(ended *pass) {
+			if ended.obstacle != "" {
+				b.stalledPasses[group] = ended
+			}
+			v.continueRound()
+		}})
+	}
+	p.resumePass()
+}
+
+// getPagePause gives a pass its share of the rate: the nodes of the other voters run passes too.
+// There is no pause once a replica is known to lack rows, since it probably lacks more.
+func (b *background) getPagePause(p *pass) time.Duration {
+	sharedPageTime := time.Duration(len(p.voters.ids)) * digestPageBytes * time.Second
+	switch {
+	case len(p.verdict.IncompleteReplicas) > 0:
+		return 0
+	case b.hasFinishedRound:
+		return min(sharedPageTime/bytesPerSecond, b.maxPause)
+	default:
+		return min(sharedPageTime/firstRoundBytesPerSecond, b.maxPause)
+	}
+}
+
+func (v *Verifier) startRouteCheckIfDue() {
+	b := &v.background
+	if !v.leadsSystemGroup() {
+		v.hasRouteDifference.Store(false) // Another node reports it.
+		return
+	}
+	if b.isCheckingRoutes || v.loop.Now < b.nextRouteCheckAt {
+		return
+	}
+	b.isCheckingRoutes = true
+	v.checkRoutes(func(check *routeCheck) {
+		interval := routeCheckInterval
+		if check.hasDifference() {
+			interval = routeRecheckInterval
+		}
+		interval += time.Duration(len(check.directory.Ranges)) * routeCheckIntervalPerRange
+		b.isCheckingRoutes, b.nextRouteCheckAt = false, v.loop.Now+min(interval, b.maxPause)
+	})
+}

@@ -1,0 +1,26 @@
+// Package verification proves that the three replicas of each group store the same rows, and
+// that the directory routes each range to the group that owns it. It repairs what differs.
+//
+// # Rows
+//
+// A pass (pass.go) compares one group, a page at a time. It can run on any node: it asks the
+// voters (responder.go) for the digest of a page, and for the rows if the digests differ.
+// It then sends each voter the rows that it lacks (repair_plan.go).
+//
+//   - V1. A page has only rows below the complete timestamp of every voter, which its applied
+//     log determines. No later entry writes such a row, so the voters need not be at one index.
+//   - V2. A page omits what any voter may have collected. A voter checks its horizons after its read.
+//   - V3. A voter with a row gap or in a handover reads no page, and all read the spans of one generation.
+//   - V4. A stored row is a committed fact, so a majority proves nothing. A row is copied even if one
+//     voter has it, unless a voter without it may have collected its deletion. The operator decides those.
+//   - V5. While a group has a difference, it keeps its ranges and its working voters, and a voter
+//     that lacks rows avoids the lease. That ends only after the repairs are flushed.
+//
+// # Routes
+//
+// A route check (routes.go) compares the directory with the spans that each leaseholder owns, and
+// the nodes' copies of the directory with each other. A full directory change repairs both.
+//
+// A Verifier runs passes and route checks in the background (background.go), and on demand
+// (run.go). The control loop calls every method, unless the method says that any goroutine may.
+package verification

@@ -1,0 +1,98 @@
+package verification
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// request is the payload of a wire.Verification. At most one of its operations is set.
+// Without any, it asks only for the state of the group's replica.
+type request struct {
+	group kv.GroupID
+	// generation is that of the spans to which page or repair applies.
+	generation kv.HandoverID
+
+	page       *mvcc.PageRequest
+	repair     *repairRequest
+	needsFlush bool
+	verdict    *replica.Verdict
+	routes     *routeRequest
+}
+
+func (r *request) Code(c *codec.Codec) {
+	codec.Uint(c, &r.group)
+	codec.Uint(c, &r.generation)
+	codec.Optional(c, &r.page, (*mvcc.PageRequest).Code)
+	codec.Optional(c, &r.repair, (*repairRequest).Code)
+	c.Bool(&r.needsFlush)
+	codec.Optional(c, &r.verdict, (*replica.Verdict).Code)
+	codec.Optional(c, &r.routes, (*routeRequest).Code)
+}
+
+type repairRequest struct {
+	rows []mvcc.StoredRow
+	// floor is the history floor of the compared page, and horizons are those that the replica reported with it.
+	floor    hlc.Timestamp
+	horizons mvcc.Horizons
+}
+
+func (r *repairRequest) Code(c *codec.Codec) {
+	codec.Slice(c, &r.rows, (*mvcc.StoredRow).Code)
+	codec.Uint(c, &r.floor)
+	r.horizons.Code(c)
+}
+
+type routeRequest struct {
+	// listedGroups are those whose spans are needed, and not only their digest.
+	listedGroups []kv.GroupID
+}
+
+func (r *routeRequest) Code(c *codec.Codec) { codec.UintSlice(c, &r.listedGroups) }
+
+type response struct {
+	incarnation uint32
+	// state is that after the operation.
+	state replica.RowState
+	// isServed is false if the state did not permit the operation.
+	isServed           bool
+	hasUnflushedRepair bool
+	page               *mvcc.Page
+	routes             *routeReport
+}
+
+func (r *response) Code(c *codec.Codec) {
+	codec.Uint(c, &r.incarnation)
+	r.state.Code(c)
+	c.Bool(&r.isServed)
+	c.Bool(&r.hasUnflushedRepair)
+	codec.Optional(c, &r.page, (*mvcc.Page).Code)
+	codec.Optional(c, &r.routes, (*routeReport).Code)
+}
+
+// routeReport describes a node's copy of the directory, and the groups whose lease it holds.
+type routeReport struct {
+	directoryVersion uint64
+	directoryDigest  []byte
+	owners           []ownerReport
+}
+
+func (r *routeReport) Code(c *codec.Codec) {
+	codec.Uint(c, &r.directoryVersion)
+	c.Bytes(&r.directoryDigest)
+	codec.Slice(c, &r.owners, (*ownerReport).Code)
+}
+
+// ownerReport has Spans only for routeRequest.listedGroups.
+type ownerReport struct {
+	directory.OwnedSpans
+	spanDigest []byte
+}
+
+func (r *ownerReport) Code(c *codec.Codec) {
+	r.OwnedSpans.Code(c)
+	c.Bytes(&r.spanDigest)
+}

@@ -1,0 +1,289 @@
+package verification
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
+
+const (
+	// digestPageBytes of rows take a replica 1 to 2 ms of a core.
+	digestPageBytes = 256 << 10
+	// listingPageBytes is smaller, because the rows share a connection with the heartbeats.
+	listingPageBytes = 64 << 10
+)
+
+// passConfig is the part of a pass that its owner controls.
+type passConfig struct {
+	resolution Resolution
+	// getPagePause returns the pause after a page. With nil, there is none.
+	getPagePause func(*pass) time.Duration
+	// observeGeneration, if set, precedes each page. It returns false to delay the page.
+	observeGeneration func(kv.HandoverID) bool
+	// isCancelled, if set, makes the pass stall.
+	isCancelled func() bool
+	// onEnd is called when the pass has finished, or has stalled with pass.obstacle.
+	onEnd func(*pass)
+}
+
+// pass compares and repairs the rows of one group, from the first key to the last.
+type pass struct {
+	passConfig
+	verifier *Verifier
+	group    kv.GroupID
+	voters   voterSet
+	// cursor is the Pebble key of the next page. Up to listingEnd, the digests have differed.
+	cursor, listingEnd []byte
+	// startedAt is the cluster time of the pass's start.
+	startedAt hlc.Timestamp
+	// end follows the changes up to startedAt. Later ones may arrive faster than it reads.
+	end []byte
+	// countedCursor starts the last page whose repairs are in result.
+	countedCursor []byte
+	// repairedRuns has the incarnation of each node with repairs that a restart would lose.
+	repairedRuns map[kv.NodeID]uint32
+	verdict      replica.Verdict
+	result       RowResult
+	// progressAt is when the cursor last moved, and retryCount counts the failed attempts since.
+	progressAt time.Duration
+	retryCount int
+	// obstacle is the reason for the last failed attempt. It is empty in a finished pass.
+	obstacle string
+}
+
+func (v *Verifier) newPass(group kv.GroupID, config passConfig) *pass {
+	p := &pass{passConfig: config, verifier: v, group: group, voters: makeVoterSet(v.loop.Directory.Groups[group].Replicas)}
+	p.resetCursor()
+	return p
+}
+
+func (p *pass) resetCursor() {
+	p.cursor, p.listingEnd = mvcc.StartOfRows, mvcc.StartOfRows
+	p.repairedRuns = map[kv.NodeID]uint32{}
+	p.result = RowResult{RepairedRowCount: p.result.RepairedRowCount}
+	p.startedAt = p.verifier.loop.Clock.Now()
+	p.verdict.ObservedAt = p.startedAt
+	p.end = rowcodec.MakeChangeBounds(0, p.startedAt).Upper
+}
+
+// resumePass starts a new pass, or continues a stalled one.
+func (p *pass) resumePass() {
+	p.progressAt, p.retryCount = p.verifier.loop.Now, 0
+	p.startNextStep()
+}
+
+func (p *pass) startNextStep() {
+	switch {
+	case p.verifier.loop.Directory.Groups[p.group].IsRemoved():
+		p.endPass("the group was removed")
+	case p.isCancelled != nil && p.isCancelled():
+		p.endPass("the verification was cancelled")
+	case p.voters.describeObstacle() != "":
+		p.callVoters(func(int) request { return request{} }, p.awaitComparableState)
+	case bytes.Equal(p.cursor, p.end):
+		p.finishPass()
+	case p.observeGeneration != nil && !p.observeGeneration(p.voters.getGeneration()):
+		p.retryStep("the directory lacks the group's latest handover")
+	case rowcodec.CompareKeys(p.cursor, p.voters.makeWindow().AlignKey(p.listingEnd)) < 0:
+		p.compareRows()
+	default:
+		p.compareDigests(p.end)
+	}
+}
+
+func (p *pass) awaitComparableState() {
+	if obstacle := p.voters.describeObstacle(); obstacle != "" {
+		p.retryStep(obstacle)
+	} else {
+		p.startNextStep()
+	}
+}
+
+// retryStep makes the first retry at once, because a response with a new horizon or generation is all that it needs.
+func (p *pass) retryStep(obstacle string) {
+	p.retryCount++
+	switch {
+	case p.retryCount == 1:
+		p.startNextStep()
+	case p.verifier.loop.Now-p.progressAt >= stallTimeout:
+		p.endPass(obstacle)
+	default:
+		p.verifier.runAfter(retryInterval*time.Duration(min(p.retryCount-1, maxRetryFactor)), p.startNextStep)
+	}
+}
+
+func (p *pass) endPass(obstacle string) {
+	p.obstacle = obstacle
+	p.onEnd(p)
+}
+
+// callVoters calls onServed if every voter has served its request, and otherwise retries the step.
+func (p *pass) callVoters(makeRequest func(index int) request, onServed func()) {
+	p.verifier.callNodes(p.voters.listNodes(), func(index int) request {
+		r := makeRequest(index)
+		r.group = p.group
+		return r
+	}, func(responses []*response) {
+		p.voters.responses = responses
+		if obstacle := p.observeResponses(); obstacle != "" {
+			p.retryStep(obstacle)
+		} else {
+			onServed()
+		}
+	})
+}
+
+// observeResponses returns why the latest responses do not complete a step, or the empty string.
+func (p *pass) observeResponses() string {
+	latest := p.voters.findLatestVoters()
+	if len(latest) == 0 {
+		latest = p.verifier.loop.Directory.Groups[p.group].Replicas
+	}
+	if next := makeVoterSet(latest); len(latest) > 0 && !slices.Equal(next.ids, p.voters.ids) {
+		p.voters = next
+		p.resetCursor()
+		return "the voters have changed"
+	}
+	for index, r := range p.voters.responses {
+		node := p.voters.ids[index].Node()
+		if incarnation, isRepaired := p.repairedRuns[node]; r != nil && isRepaired && r.incarnation != incarnation {
+			p.resetCursor()
+			return fmt.Sprintf("node_id=%d has restarted before its repairs were durable", node)
+		}
+		if r != nil && r.hasUnflushedRepair {
+			p.repairedRuns[node] = r.incarnation
+		}
+	}
+	index := slices.IndexFunc(p.voters.responses, func(r *response) bool { return r == nil || !r.isServed })
+	if index < 0 {
+		return ""
+	}
+	if obstacle := p.voters.describeObstacle(); obstacle != "" {
+		return obstacle
+	}
+	return fmt.Sprintf("the disk of node_id=%d is full or too slow", p.voters.ids[index].Node())
+}
+
+// readPages passes each voter's page to onRead, with the lowest of their ends.
+func (p *pass) readPages(page mvcc.PageRequest, onRead func(window mvcc.Window, pages []*mvcc.Page, end []byte)) {
+	page.Window, page.LastDeadline = p.voters.makeWindow(), p.startedAt
+	page.Start, page.End = page.AlignKey(p.cursor), page.AlignKey(page.End)
+	generation := p.voters.getGeneration()
+	p.callVoters(func(int) request { return request{generation: generation, page: &page} }, func() {
+		var pages []*mvcc.Page
+		for _, r := range p.voters.responses {
+			pages = append(pages, r.page)
+		}
+		if slices.Contains(pages, nil) {
+			p.retryStep("a response lacks its page")
+			return
+		}
+		shortest := slices.MinFunc(pages, func(left, right *mvcc.Page) int { return rowcodec.CompareKeys(left.End, right.End) })
+		onRead(page.Window, pages, shortest.End)
+	})
+}
+
+func (p *pass) compareDigests(maxEnd []byte) {
+	p.readPages(mvcc.PageRequest{End: maxEnd, MaxBytes: digestPageBytes}, func(_ mvcc.Window, pages []*mvcc.Page, end []byte) {
+		switch {
+		case slices.ContainsFunc(pages, func(page *mvcc.Page) bool { return !bytes.Equal(page.End, end) }):
+			// Equal replicas end at different keys if one has more garbage to skip.
+			p.compareDigests(end)
+		case slices.ContainsFunc(pages, func(page *mvcc.Page) bool { return !bytes.Equal(page.Digest, pages[0].Digest) }):
+			p.verifier.loop.Metrics.Count(metrics.DigestDiffered)
+			p.listingEnd = end
+			p.startNextStep()
+		default:
+			p.result.RowCount += pages[0].RowCount
+			p.result.ByteCount += pages[0].ByteCount
+			p.advanceCursor(end)
+		}
+	})
+}
+
+func (p *pass) compareRows() {
+	p.readPages(mvcc.PageRequest{End: p.listingEnd, MaxBytes: listingPageBytes, ListsRows: true}, func(window mvcc.Window, pages []*mvcc.Page, end []byte) {
+		compared := p.voters
+		listings := make([]listing, len(pages))
+		for index, page := range pages {
+			listings[index] = listing{node: compared.ids[index].Node(), rows: page.Rows, deletionHorizon: compared.responses[index].state.Horizons.Deletion}
+		}
+		plan := planRepair(window, end, listings, p.resolution)
+		finishPage := func() {
+			p.result.addPlan(p.group, plan)
+			p.advanceCursor(end)
+		}
+		if plan.countAdditions() == 0 && len(plan.unresolved) == 0 {
+			finishPage()
+			return
+		}
+		p.recordDifference(plan)
+		p.callVoters(func(int) request { return request{verdict: &p.verdict} }, func() { p.sendRepairs(compared, plan, finishPage) })
+	})
+}
+
+func (p *pass) recordDifference(plan *repairPlan) {
+	loop := p.verifier.loop
+	if !p.verdict.HasDifference {
+		loop.Logger.Error("the replicas of a group differ; see 'parakv verify'", "group", p.group, "nodes", p.voters.listNodes())
+	}
+	p.verdict.HasDifference, p.verdict.ObservedAt = true, loop.Clock.Now()
+	for index, id := range p.voters.ids {
+		if len(plan.additions[index]) > 0 && !slices.Contains(p.verdict.IncompleteReplicas, id) {
+			p.verdict.IncompleteReplicas = append(p.verdict.IncompleteReplicas, id)
+		}
+	}
+}
+
+// sendRepairs counts the rows before they are confirmed, since a retry no longer finds those that were stored.
+func (p *pass) sendRepairs(compared voterSet, plan *repairPlan, done func()) {
+	if !bytes.Equal(p.countedCursor, p.cursor) {
+		p.countedCursor = p.cursor
+		p.result.RepairedRowCount += uint64(plan.countAdditions())
+	}
+	p.callVoters(func(index int) request {
+		if len(plan.additions[index]) == 0 {
+			return request{}
+		}
+		repair := &repairRequest{rows: plan.additions[index], floor: plan.window.Floors.History, horizons: compared.responses[index].state.Horizons}
+		return request{generation: compared.getGeneration(), repair: repair}
+	}, done)
+}
+
+func (p *pass) advanceCursor(end []byte) {
+	var pause time.Duration
+	if p.getPagePause != nil {
+		pause = p.getPagePause(p)
+	}
+	p.cursor, p.progressAt, p.retryCount = bytes.Clone(end), p.verifier.loop.Now, 0
+	p.verifier.runAfter(pause, p.startNextStep)
+}
+
+// finishPass makes the repairs durable, and only then lifts the verdict's restrictions.
+func (p *pass) finishPass() {
+	if p.voters.hasUnflushedRepair() {
+		p.callVoters(func(index int) request { return request{needsFlush: p.voters.responses[index].hasUnflushedRepair} }, p.sendFinalVerdict)
+	} else {
+		p.sendFinalVerdict()
+	}
+}
+
+func (p *pass) sendFinalVerdict() {
+	final := replica.Verdict{ObservedAt: p.verdict.ObservedAt + 1, HasDifference: p.result.UnresolvedRowCount > 0, IsFinal: true}
+	p.callVoters(func(int) request { return request{verdict: &final} }, func() {
+		if p.verdict.HasDifference {
+			p.verifier.loop.Logger.Warn("compared the replicas of a group", "group", p.group,
+				"repaired_row_count", p.result.RepairedRowCount, "unresolved_row_count", p.result.UnresolvedRowCount)
+		}
+		p.verifier.loop.Metrics.Count(metrics.GroupVerified)
+		p.endPass("")
+	})
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// This file is what package verification needs of a replica: a description of
+// the rows that it must have, and the reaction to a difference.
+
+// RowState says which rows of its group a replica must have. It is zero for an absent replica.
+type RowState struct {
+	ID           kv.ReplicaID
+	AppliedIndex uint64
+	// Voters are sorted.
+	Voters []kv.ReplicaID
+	// Obstacle is empty, or says why the rows cannot be compared now.
+	Obstacle   string
+	Generation kv.HandoverID
+	// The store has every row below Complete, and the replica has written none above Threshold.
+	Complete, Threshold hlc.Timestamp
+	Horizons            mvcc.Horizons
+	LacksSpace          bool
+}
+
+// Code implements codec.Value.
+func (s *RowState) Code(c *codec.Codec) {
+	codec.Uint(c, &s.ID)
+	codec.Uint(c, &s.AppliedIndex)
+	codec.UintSlice(c, &s.Voters)
+	c.String(&s.Obstacle)
+	codec.Uint(c, &s.Generation)
+	codec.Uint(c, &s.Complete)
+	codec.Uint(c, &s.Threshold)
+	s.Horizons.Code(c)
+	c.Bool(&s.LacksSpace)
+}
+
+// Verdict is the latest result of the comparison of a group's replicas. It is not durable:
+// after a restart, the next comparison finds a remaining difference again.
+type Verdict struct {
+	// ObservedAt orders the verdicts of concurrent comparisons.
+	ObservedAt hlc.Timestamp
+	// HasDifference keeps the group's ranges and healthy voters in place, since any voter may have the only copy of a row.
+	HasDifference bool
+	// IncompleteReplicas are known to lack rows, and avoid the lease.
+	IncompleteReplicas []kv.ReplicaID
+	// IsFinal is set if the comparison has covered all rows.
+	IsFinal bool
+}
+
+// Code implements codec.Value.
+func (v *Verdict) Code(c *codec.Codec) {
+	codec.Uint(c, &v.ObservedAt)
+	c.Bool(&v.HasDifference)
+	codec.UintSlice(c, &v.IncompleteReplicas)
+	c.Bool(&v.IsFinal)
+}
+
+type verificationState struct {
+	Verdict
+	// finishedAt is the monotonic time of the last final verdict, or zero.
+	finishedAt time.Duration
+}
+
+// DescribeRows makes the applied rows of group visible in the store, and returns their state and spans.
+func (h *Host) DescribeRows(group kv.GroupID) (RowState, kv.SpanSet) {
+	r := h.byGroup[group]
+	if r == nil {
+		return RowState{}, kv.SpanSet{}
+	}
+	h.session.Commit()
+	ownership := r.state.GetOwnership()
+	return RowState{
+		ID: r.id, AppliedIndex: r.appliedIndex, Voters: slices.Sorted(slices.Values(r.membership.Voters)), Obstacle: r.describeComparisonObstacle(),
+		Generation: ownership.GetGeneration(), Complete: r.state.GetCompleteTimestamp(), Threshold: r.state.GetThreshold(),
+		Horizons: h.config.Store.GetHorizons(), LacksSpace: r.lacksSpaceForRows(),
+	}, ownership.Spans
+}
+
+func (r *Replica) describeComparisonObstacle() string {
+	switch {
+	case r.isLogOnly():
+		return "has lost its rows"
+	case !r.isInitialized() || r.hasRowGaps() || r.receiver.isInstalling:
+		return "is receiving a snapshot"
+	case r.confirmation != nil || r.resynchronization != nil || r.isContradicted:
+		return "has an unconfirmed log"
+	case r.membership.isJoint():
+		return "is in a membership change"
+	case r.state.GetOwnership().Frozen != nil || !r.hasAppliedKnownHandovers():
+		return "is in a handover"
+	default:
+		return ""
+	}
+}
+
+// RecordVerdict ignores a verdict that is older than the replica's.
+func (h *Host) RecordVerdict(group kv.GroupID, verdict Verdict) {
+	r := h.byGroup[group]
+	if r == nil {
+		return
+	}
+	if verdict.IsFinal {
+		r.verification.finishedAt = h.context.Now
+	}
+	if verdict.ObservedAt < r.verification.ObservedAt {
+		return
+	}
+	if verdict.HasDifference || r.verification.HasDifference {
+		r.activate()
+	}
+	r.verification.Verdict = verdict
+}
+
+// AppendOwnedSpans appends the ownership of each data group whose lease this host holds.
+func (h *Host) AppendOwnedSpans(owners []directory.OwnedSpans) []directory.OwnedSpans {
+	for _, r := range h.replicas {
+		if ownership := r.state.GetOwnership(); r.group != kv.SystemGroupID && r.isServing() {
+			owners = append(owners, directory.OwnedSpans{
+				Group: r.group, Generation: ownership.GetGeneration(), LastHandoverID: ownership.LastID,
+				IsFrozen: ownership.Frozen != nil, Spans: ownership.Spans.ListSpans(),
+			})
+		}
+	}
+	return owners
+}
+
+func (r *Replica) isKnownIncomplete(id kv.ReplicaID) bool {
+	return slices.Contains(r.verification.IncompleteReplicas, id)
+}
+
+// mayHaveOnlyCopy reports whether the leader must keep voter. A failed voter is
+// still replaced, because no comparison can finish without three working ones.
+func (r *Replica) mayHaveOnlyCopy(voter kv.ReplicaID) bool {
+	return r.verification.HasDifference && r.isReachablePeer(voter) && !r.isKnownLogOnly(voter) && r.getStoragePressure(voter) < wire.PressureDiskExhausted
+}
+
+// transferLeaseToCompleteReplica does nothing if every other eligible replica lacks rows too.
+func (r *Replica) transferLeaseToCompleteReplica() {
+	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
+		isEligible := !r.isKnownIncomplete(id) && r.context.Liveness.GetSlowness(id.Node()) == liveness.SlownessNone
+		if isEligible && r.transferLease(id.Node()) == nil {
+			return
+		}
+	}
+}
