@@ -15,14 +15,15 @@ import (
 
 // scenariosByFlag lists the scenarios to which each variant flag applies.
 var scenariosByFlag = map[string][]chaos.Scenario{
-	"failure":       {chaos.ScenarioCoordinatorCrash, chaos.ScenarioZoneOutage, chaos.ScenarioMajorityLoss},
-	"stranded":      {chaos.ScenarioCoordinatorCrash},
-	"readers":       {chaos.ScenarioCoordinatorCrash},
-	"lost-group":    {chaos.ScenarioMajorityLoss},
-	"clock-offsets": {chaos.ScenarioClockSkew, chaos.ScenarioRandom},
-	"slow-resource": {chaos.ScenarioSlowNode},
-	"stall-time":    {chaos.ScenarioSlowNode},
-	"run-time":      {chaos.ScenarioSlowNode},
+	"failure":         {chaos.ScenarioCoordinatorCrash, chaos.ScenarioZoneOutage, chaos.ScenarioMajorityLoss},
+	"stranded":        {chaos.ScenarioCoordinatorCrash},
+	"readers":         {chaos.ScenarioCoordinatorCrash},
+	"lost-group":      {chaos.ScenarioMajorityLoss},
+	"clock-offsets":   {chaos.ScenarioClockSkew, chaos.ScenarioRandom},
+	"slow-resource":   {chaos.ScenarioSlowNode},
+	"stall-time":      {chaos.ScenarioSlowNode},
+	"next-executable": {chaos.ScenarioUpgrade},
+	"run-time":        {chaos.ScenarioSlowNode},
 }
 
 func newChaosCommand() *cobra.Command {
@@ -85,6 +86,7 @@ func addScenarioFlags(flags *pflag.FlagSet, config *chaos.Config) {
 	flags.DurationSliceVar(&config.ClockOffsets, "clock-offsets", config.ClockOffsets, "wall clock errors, each applied in both directions")
 	flags.StringVar((*string)(&config.SlowResource), "slow-resource", string(config.SlowResource), "what is slow on the slow node: process, disk or link")
 	flags.DurationVar(&config.StallTime, "stall-time", config.StallTime, "length of each pause of the process, or delay of each sync or frame")
+	flags.StringVar(&config.NextExecutable, "next-executable", "", "`path` of the parakv binary to upgrade to")
 	flags.DurationVar(&config.RunTime, "run-time", config.RunTime, "how long the slow process runs between pauses")
 }
 

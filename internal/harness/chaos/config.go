@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ const (
 	ScenarioOverload         Scenario = "overload"
 	ScenarioRebalance        Scenario = "rebalance"
 	ScenarioSlowNode         Scenario = "slow-node"
+	ScenarioUpgrade          Scenario = "upgrade"
 )
 
 var scenarios = map[Scenario]func(*run, context.Context) error{
@@ -47,6 +49,7 @@ var scenarios = map[Scenario]func(*run, context.Context) error{
 	ScenarioOverload:         (*run).runOverload,
 	ScenarioRebalance:        (*run).runRebalance,
 	ScenarioSlowNode:         (*run).runSlowNode,
+	ScenarioUpgrade:          (*run).runUpgrade,
 }
 
 // ListScenarios returns the scenarios in alphabetical order.
@@ -106,6 +109,8 @@ type Config struct {
 	// SlowResource, StallTime and RunTime apply to slow-node.
 	SlowResource       Resource
 	StallTime, RunTime time.Duration
+	// NextExecutable applies to upgrade.
+	NextExecutable string
 
 	// ReportStage, if set, is called at the start of each stage.
 	ReportStage func(stage string)
@@ -142,6 +147,11 @@ func (c *Config) Validate() error {
 		workload.CheckChoice("slow-resource", c.SlowResource, ResourceProcess, ResourceDisk, ResourceLink),
 		workload.CheckBounds("stall-time", c.StallTime, 30*time.Millisecond, time.Second),
 		workload.CheckBounds("run-time", c.RunTime, time.Millisecond, time.Second),
+	}
+	if c.Scenario == ScenarioUpgrade {
+		if _, err := exec.LookPath(c.NextExecutable); err != nil {
+			failures = append(failures, fmt.Errorf("next-executable=%q must be the binary of the next release: %w", c.NextExecutable, err))
+		}
 	}
 	if len(c.ClockOffsets) == 0 {
 		failures = append(failures, fmt.Errorf("clock-offsets=%v must not be empty", c.ClockOffsets))

@@ -40,6 +40,7 @@ type Report struct {
 	*ClockSkewMetrics
 	*OverloadMetrics
 	*RebalanceMetrics
+	*UpgradeMetrics
 	*SlowNodeMetrics
 
 	CheckedTransactionCount int     `json:"checked_transaction_count"`

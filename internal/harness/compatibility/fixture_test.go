@@ -28,6 +28,8 @@ import (
 const (
 	// hangTimeout only ends a test that hangs.
 	hangTimeout = 2 * time.Minute
+	// reservationTimeout outlasts all other processes that queue for fixturePort.
+	reservationTimeout = 20 * time.Minute
 	// A node dials the addresses in its data directory, so the fixtures have a
 	// loopback address of their own. Port fixturePort reserves the ports above it.
 	fixtureHost = "127.80.75.86"
@@ -66,9 +68,14 @@ type expectedTransaction struct {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(hangTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
+	waitWithTimeout(t, hangTimeout, description, condition)
+}
+
+func waitWithTimeout(t *testing.T, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("timeout=%s expired before %s", hangTimeout, description)
+			t.Fatalf("timeout=%s expired before %s", timeout, description)
 		}
 	}
 }
@@ -94,7 +101,7 @@ func runOnFixtures(t *testing.T, test func(t *testing.T, fixture string, expecte
 // startFixtureCluster runs 3 nodes on the subdirectories of directory. It first
 // waits for any other run of these tests to release the addresses.
 func startFixtureCluster(t *testing.T, directory string, options servertest.Options) *servertest.Cluster {
-	waitUntil(t, "the fixture's addresses were free", func() bool {
+	waitWithTimeout(t, reservationTimeout, "the fixture's addresses were free", func() bool {
 		reservation, err := net.Listen("tcp", fmt.Sprintf("%s:%d", fixtureHost, fixturePort))
 		if errors.Is(err, syscall.EADDRNOTAVAIL) {
 			t.Skipf("the loopback interface lacks address=%s: %v", fixtureHost, err)

@@ -38,7 +38,9 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s", "peak_per_second"},
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s --tls", "peak_per_second"},
 	}
-	untested := slices.DeleteFunc(chaos.ListScenarios(), func(scenario chaos.Scenario) bool { return scenario == chaos.ScenarioRebalance })
+	untested := slices.DeleteFunc(chaos.ListScenarios(), func(scenario chaos.Scenario) bool {
+		return scenario == chaos.ScenarioRebalance || scenario == chaos.ScenarioUpgrade
+	})
 	for _, c := range cases {
 		untested = slices.DeleteFunc(untested, func(scenario chaos.Scenario) bool { return scenario == c.scenario })
 		t.Run(strings.TrimSpace(string(c.scenario)+" "+c.flags), func(t *testing.T) {

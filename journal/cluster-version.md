@@ -1,0 +1,46 @@
+# A cluster version for rolling upgrades
+
+## Problem
+
+Peers needed equal protocol versions, and a node converted its store at its first start. The protocol version rose with each of
+the first six generations of formats, so each of those upgrades stopped all payments and had no way back but a backup. A test of
+rolling upgrades also needs a next release, which does not exist when the mechanism is written.
+
+## Where the version is recorded
+
+The options were compared by reading the code. Only the chosen ones were built.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Peer messages | Per connection, per frame, or per envelope | Per envelope, for one byte each. A connection outlives a finalization. A frame collects messages over milliseconds and from several loops, and messages between a node's loops have no frame |
+| Log commands | In the entry's header only, or also in each command | Both. The first plan had only the header. But a group keeps its locks as encoded commands, which outlive their entry, sit in checkpoints and pass to other groups. Version 1 has no prefix, so it pays nothing and old logs decode unchanged |
+| Checkpoints, snapshots, handover states | A number in each, or one in the group's state | In the state, which all three contain. It began with a timestamp and had no tag, so the highest timestamp serves as an escape |
+| A Prepare that is copied into the log | Always encode again, refuse another version, or copy if the versions are equal | Copy if equal. That keeps the copy on the transfer's path and refuses nothing |
+| A request above its group's version | Refuse it until the leaseholder's directory arrives, or raise the group | Raise. Only a finalized version is ever written, so a message proves the finalization, as a timestamp proves a clock. The request's own entry raises the group, and no retry path is needed |
+
+## Finalization
+
+All members are asked first and marked second. With one step, a missing node would cost all others their way back for nothing.
+The load report already reaches every node, so it carries both steps. A node answers the second only when its marker is durable.
+
+A wrong guess was that markers on all members suffice. A displaced node can return, and a disk can be rolled back to before its
+marker. So a node drops messages and directories above its marker, and raises the marker first.
+
+The handshake's range starts at the active version, not at the marker. Otherwise an interrupted finalization would separate the marked
+nodes from one that was rolled back (`TestDowngradeDuringAFinalizationKeepsTheActiveVersion`).
+
+## The next release in tests
+
+A patch that CI applies would go stale, and a build tag alone cannot put two releases into one simulation. So the source always has one
+gate above the latest version, which adds a constant field to Prepares, locks, group states and the directory. A node's range is a
+parameter: the simulation sets it per host, and the tag `nextversion` for a binary.
+
+The price is that a release's decoders understand the rehearsal version, so a premature write would not fail to decode. The node
+refuses such messages instead, which fails a simulation run, and a scripted test checks the replicas' versions before the finalization.
+
+## Settings
+
+A raised retention covers data that is already gone. One option was a floor in the directory, set at each raise. It would be
+wrong by the collections that run while the change is in flight, and would hide data that a mistaken lowering has not yet cost. Each
+store already keeps horizons that never decrease and travel with copied rows, and reads and outcome queries check them last. So no state was
+added; `TestRaisedRetentionReportsCollectedDataAsExpired` covers a replica that got collected rows in a snapshot.
