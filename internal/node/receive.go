@@ -86,6 +86,8 @@ func (n *Node) findLoop(envelope *wire.Envelope, kind wire.Kind) *loop {
 		return nil
 	case kind == wire.KindPush:
 		return n.getCoordinatorShard(coordinator.ToggleNonceMask(uint64(envelope.CallID), n.run.Incarnation)).loop
+	case kind == wire.KindForwardedRequest || kind == wire.KindForwardedResponse:
+		return n.getCoordinatorShard(uint64(envelope.CallID)).loop
 	default:
 		return n.control.loop
 	}

@@ -91,6 +91,9 @@ func (s *shard) admitRequest(submission *Submission) {
 			return
 		}
 	}
+	if submission.Rejection == nil && s.forwardIfForeign(submission) {
+		return
+	}
 	switch {
 	case submission.Rejection != nil:
 		s.rejectRequest(submission, submission.Rejection)

@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/admission"
+	"github.com/lemonfield-pay/parakv/internal/node/forwarding"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
@@ -21,6 +22,7 @@ type shard struct {
 	host           *replica.Host
 	services       *leaseholder.Services
 	coordinator    *coordinator.Coordinator
+	forwarder      *forwarding.Forwarder
 	resolver       *recovery.Resolver
 	requests       requestQueue
 	bulkReads      []wire.Envelope
@@ -44,6 +46,7 @@ func newShard(n *Node, index int) *shard {
 	s.resolver = recovery.NewResolver(s.context, s.router)
 	// A transaction stays with its coordinator after the response, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, n.memoryBudget)
+	s.forwarder = forwarding.New(s.context, s.coordinator)
 	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover, PieceKeyCount: n.config.PieceKeyCount}
 	services.DeltaBudgetCount = n.config.DeltaBudgetCount
 	services.OnHandoverEnded = func(report *wire.HandoverReport) {
@@ -92,6 +95,10 @@ func (s *shard) handle(envelope *wire.Envelope) {
 	case kind == wire.KindClockEcho && envelope.Origin != envelope.From: // Otherwise the replica relays it.
 		s.node.liveness.HandleClockEcho(cmp.Or(envelope.Origin, envelope.From), *envelope.Body.(*wire.ClockEcho))
 	case kind == wire.KindUpdateDirectory && envelope.Body.(*wire.UpdateDirectory).ChangesHistoryHolds && !s.node.control.directoryCache.AdmitHoldChange(s.context.Now):
+	case kind == wire.KindForwardedRequest:
+		s.submitForwarded(envelope)
+	case kind == wire.KindForwardedResponse:
+		s.forwarder.HandleResponse(envelope)
 	case s.router.IsProxyRequest(envelope):
 		s.router.HandleProxyRequest(envelope)
 	case wire.IsFreshRead(envelope.Body):
@@ -111,6 +118,7 @@ func (s *shard) tick() {
 	if s.context.Now >= s.nextTickAt {
 		s.nextTickAt = s.context.Now + tickInterval
 		s.router.Tick()
+		s.forwarder.Tick()
 		s.coordinator.Tick()
 		s.host.Tick()
 		s.tickAdmission()
@@ -143,7 +151,7 @@ func (s *shard) getNextTickTime() time.Duration {
 		return s.context.Now
 	case isPaced:
 		return min(flushAt, s.nextTickAt)
-	case s.router.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle() && s.requests.controller.GetState().QueueLength == 0:
+	case s.router.IsIdle() && s.forwarder.IsIdle() && s.coordinator.IsIdle() && s.host.IsIdle() && s.requests.controller.GetState().QueueLength == 0:
 		return max(s.nextTickAt, min(s.outageReporter.getWakeTime(s.context.Now), s.deltaUsage.getWakeTime(s.context.Now)))
 	default:
 		return s.nextTickAt

@@ -15,8 +15,6 @@ type Submission struct {
 	Request *parakvv1.Request
 	// RequestBytes is the encoded size of Request.
 	RequestBytes int
-	// GeneratedID is from CreateTransactionID, for a batch without an ID. If it is nil, the node generates one with the timeout of Request.
-	GeneratedID []byte
 	// Stream is the multiplexed stream of Request, or 0.
 	Stream coordinator.StreamID
 	// Rejection, if set, fails the request and aborts its transaction. The request is
@@ -27,6 +25,8 @@ type Submission struct {
 	// Caller may get its response within SubmitAll.
 	Caller coordinator.Caller
 
+	// isForwarded is set if another node received the request from the client.
+	isForwarded bool
 	// shard is nil for a request that no loop has to see.
 	shard *shard
 	// budgets is set while load counts against them.
@@ -69,11 +69,6 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 		s.Respond(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: coordinator.MakeAmbiguous(s.Rejection, s.transactionID)}})
 		return
 	}
-	if batch := s.Request.GetCommitBatch(); len(s.transactionID) == 0 && len(batch.GetOperations()) > 0 {
-		if s.transactionID = s.GeneratedID; s.transactionID == nil {
-			s.transactionID = n.makeTransactionID(ChooseRecordKey(batch), timeout)
-		}
-	}
 	// The coordinator reports a malformed ID; any shard serves for that.
 	switch nonce, found := parakvv1.ReadNonce(s.transactionID); {
 	case found:
@@ -86,20 +81,15 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 	s.shard.postRequest(s)
 }
 
-// ChooseRecordKey returns the record key for a batch without an ID.
-func ChooseRecordKey(batch *parakvv1.CommitBatchRequest) []byte {
-	if len(batch.Operations) == 0 {
-		return nil
-	}
-	key := batch.Operations[0].GetKey()
-	return key[:min(len(key), parakvv1.MaxKeyBytes)]
-}
-
 // checkSubmission reserves the request's load, unless it returns an error. The later steps of a
 // transaction always fit, because they release locks.
 func (n *Node) checkSubmission(s *Submission) *parakvv1.Error {
 	if !n.IsReady() {
 		return n.newNotReadyError()
+	}
+	if s.Request.GetCommitBatch() != nil && len(s.transactionID) == 0 {
+		// Only the deadline in an ID limits how long after its caller's timeout a delayed request can commit.
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "the batch has no transaction_id; get one from CreateTransactionId")
 	}
 	if n.isExiting() {
 		// The exit also waits for this rejection, which may be queued on a loop.

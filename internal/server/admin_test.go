@@ -156,7 +156,7 @@ func TestUninitializedNodeReportsItsStateAndRejectsRequests(t *testing.T) {
 	if status.Initialized || status.Zone != "a" || health.Status != healthv1.HealthCheckResponse_NOT_SERVING {
 		t.Errorf("status=%v and health=%v, expected an uninitialized node in zone a", status, health)
 	}
-	_, err = node.CommitBatch(t.Context(), makeBatch(makePut([]byte("a"), "v")))
+	_, err = node.commitWithNewID(t.Context(), makeBatch(makePut([]byte("a"), "v")))
 	requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 }
 

@@ -4,15 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 const delayedCommitTimeout = time.Second
@@ -20,6 +19,15 @@ const delayedCommitTimeout = time.Second
 var commitsWithoutID = map[string]func(ctx context.Context, node testNode, operations ...*parakvv1.Operation) error{
 	"CommitBatch": func(ctx context.Context, node testNode, operations ...*parakvv1.Operation) error {
 		return getError(node.CommitBatch(ctx, makeBatch(operations...)))
+	},
+	"Transact with two steps": func(ctx context.Context, node testNode, operations ...*parakvv1.Operation) error {
+		stream, err := node.Transact(ctx)
+		if err != nil {
+			return err
+		}
+		write, commit := makeWriteStep(operations...), makeCommitStep()
+		write.StepNumber, commit.StepNumber = 1, 2
+		return getError(runSteps(stream, write, commit))
 	},
 	"Transact": func(ctx context.Context, node testNode, operations ...*parakvv1.Operation) error {
 		stream, err := node.Transact(ctx)
@@ -103,7 +111,11 @@ func TestCommitWithoutAnIDIsNotExecutedAfterItsCallHasEnded(t *testing.T) {
 			requireCode(t, commit(newTimeoutContext(t, delayedCommitTimeout), node, makePut(key, "late")), codes.DeadlineExceeded)
 			deliverEndedCall(t, socket)
 			requireNoError(t, checkKeyAbsence(t, key))
-			waitUntil(t, func() error { return commit(t.Context(), node, makePut(key, "v")) })
+			failure := requireFailure(t, commit(t.Context(), node, makePut(key, "v")), codes.InvalidArgument, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT)
+			if !strings.Contains(failure.Message, "CreateTransactionId") {
+				t.Errorf("message=%q, expected it to name CreateTransactionId", failure.Message)
+			}
+			requireNoError(t, checkKeyAbsence(t, key))
 		})
 	}
 }
@@ -129,35 +141,22 @@ func TestMultiplexedCommitWithoutAnIDIsNotExecutedAfterItsTimeout(t *testing.T) 
 	})
 }
 
-// commitProxy ends the client's HTTP/2 connection, so it answers the node's pings itself. It forwards timeouts and resets.
-type commitProxy struct {
-	parakvv1.UnimplementedKeyValueServer
-	backend testNode
-}
-
-func (p commitProxy) GetCluster(ctx context.Context, request *parakvv1.GetClusterRequest) (*parakvv1.GetClusterResponse, error) {
-	return p.backend.GetCluster(ctx, request)
-}
-
-func (p commitProxy) CommitBatch(ctx context.Context, request *parakvv1.CommitBatchRequest) (*parakvv1.CommitResponse, error) {
-	return p.backend.CommitBatch(ctx, request)
-}
-
 func TestProxiedCommitWithoutAnIDIsNotExecutedAfterItsCallHasEnded(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	proxy := grpc.NewServer()
-	parakvv1.RegisterKeyValueServer(proxy, commitProxy{backend: connectSharedNode(t)})
-	go func() { _ = proxy.Serve(listener) }()
-	defer proxy.Stop()
-
-	// On a busy machine, a delivery can time out on the node.
 	key := newKeyFactory()("a")
-	var violation error
-	for deadline := time.Now().Add(conditionTimeout); violation == nil && time.Now().Before(deadline); violation = checkKeyAbsence(t, key) {
-		node, socket := connectStalledNode(t, listener.Addr().String())
-		requireCode(t, commitsWithoutID["CommitBatch"](newTimeoutContext(t, delayedCommitTimeout), node, makePut(key, "late")), codes.DeadlineExceeded)
-		deliverEndedCall(t, socket)
-	}
-	testcheck.ExpectFailure(t, "A delayed commit without an ID can land at any time behind an HTTP/2 proxy", violation)
+	node, socket := connectStalledNode(t, startRoundRobinProxy(t, sharedCluster.Endpoints...))
+	requireCode(t, commitsWithoutID["CommitBatch"](newTimeoutContext(t, delayedCommitTimeout), node, makePut(key, "late")), codes.DeadlineExceeded)
+	deliverEndedCall(t, socket)
+	requireNoError(t, checkKeyAbsence(t, key))
+}
+
+// The second delivery gets a new ID, so its commit step names the first one's.
+func TestRepeatedTransactWithAGeneratedIDCommitsOnce(t *testing.T) {
+	node, key := connectSharedNode(t), newKeyFactory()("a")
+	write, commit := makeWriteStep(makeIncrementBatch(key).Operations...), makeCommitStep()
+	responses, err := runSteps(node.openTransact(t.Context()), write, commit)
+	requireNoError(t, err)
+	commit.TransactionId = responses[0].TransactionId
+	_, err = runSteps(node.openRawTransact(t.Context()), write, commit)
+	requireFailure(t, err, codes.Unknown, parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
+	node.requireValue(key, "1")
 }

@@ -133,11 +133,25 @@ func makeBatch(operations ...*parakvv1.Operation) *parakvv1.CommitBatchRequest {
 	return &parakvv1.CommitBatchRequest{Operations: operations}
 }
 
+// commitWithNewID sends batch with an ID from the same node.
+func (n testNode) commitWithNewID(ctx context.Context, batch *parakvv1.CommitBatchRequest) (*parakvv1.CommitResponse, error) {
+	request := &parakvv1.CreateTransactionIdRequest{TimeoutMicroseconds: uint64(parakvv1.MaxTimeout.Microseconds())}
+	if len(batch.Operations) > 0 && len(batch.Operations[0].Key) <= parakvv1.MaxKeyBytes {
+		request.RecordKey = batch.Operations[0].Key
+	}
+	created, err := n.CreateTransactionId(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	batch.TransactionId = created.TransactionId
+	return n.CommitBatch(ctx, batch)
+}
+
 // commitPuts retries after any error, which is safe for puts.
 func (n testNode) commitPuts(operations ...*parakvv1.Operation) (commitTimestamp uint64) {
 	n.t.Helper()
 	waitUntil(n.t, func() error {
-		response, err := n.CommitBatch(n.t.Context(), makeBatch(operations...))
+		response, err := n.commitWithNewID(n.t.Context(), makeBatch(operations...))
 		commitTimestamp = response.GetCommitTimestamp()
 		return err
 	})

@@ -31,7 +31,7 @@ func TestGetClusterListsEveryNode(t *testing.T) {
 func TestCommittedBatchIsVisibleOnEveryNodeAndAtPastTimestamps(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
 	opened := node.commitPuts(makePut(key("a"), "100"), makePut(key("1"), "0"))
-	transfer, err := node.CommitBatch(t.Context(), makeBatch(makeAdd(key("a"), -30), makeAdd(key("1"), 30)))
+	transfer, err := node.commitWithNewID(t.Context(), makeBatch(makeAdd(key("a"), -30), makeAdd(key("1"), 30)))
 	requireNoError(t, err)
 	for _, endpoint := range sharedCluster.Endpoints {
 		for readTimestamp, expected := range map[uint64]*parakvv1.Row{
@@ -59,7 +59,7 @@ func TestFailedConditionNamesTheOperationAndWritesNothing(t *testing.T) {
 		parakvv1.ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER: makeAdd(key("atext"), 1),
 		parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW:       makeAdd(key("alarge"), 1),
 	} {
-		_, err := node.CommitBatch(t.Context(), makeBatch(makePut(key("1audit"), "row"), operation))
+		_, err := node.commitWithNewID(t.Context(), makeBatch(makePut(key("1audit"), "row"), operation))
 		failure := requireFailure(t, err, codes.FailedPrecondition, parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED)
 		condition := failure.Condition
 		if condition.Failure != expected || condition.OperationIndex != 1 || !bytes.Equal(failure.Key, operation.Key) || strings.Contains(err.Error(), "secret") {
@@ -143,14 +143,6 @@ func TestGetOutcomeIsFinal(t *testing.T) {
 	node.requireValue(key("1"), "1")
 }
 
-func TestTransactionIDOfAnotherNodeIsUnavailable(t *testing.T) {
-	key := newKeyFactory()
-	batch := makeBatch(makePut(key("a"), "1"))
-	batch.TransactionId = connectNode(t, sharedCluster.Endpoints[1]).createTransactionID(key("a"))
-	_, err := connectSharedNode(t).CommitBatch(t.Context(), batch)
-	requireFailure(t, err, codes.Aborted, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
-}
-
 func TestReadBeforeTheRetentionPeriodIsExpired(t *testing.T) {
 	_, err := connectSharedNode(t).Get(t.Context(), &parakvv1.GetRequest{Keys: [][]byte{[]byte("a")}, ReadTimestamp: 1 << 20})
 	requireFailure(t, err, codes.OutOfRange, parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED)
@@ -168,9 +160,9 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 	requireNoError(t, err)
 	foreignID.ClusterID++
 	for name, err := range map[string]error{
-		"empty batch":           getError(node.CommitBatch(ctx, makeBatch())),
-		"empty key":             getError(node.CommitBatch(ctx, makeBatch(makePut(nil, "v")))),
-		"no operation type":     getError(node.CommitBatch(ctx, makeBatch(&parakvv1.Operation{Key: key}))),
+		"empty batch":           getError(node.commitWithNewID(ctx, makeBatch())),
+		"empty key":             getError(node.commitWithNewID(ctx, makeBatch(makePut(nil, "v")))),
+		"no operation type":     getError(node.commitWithNewID(ctx, makeBatch(&parakvv1.Operation{Key: key}))),
 		"malformed ID":          getError(node.CommitBatch(ctx, &parakvv1.CommitBatchRequest{Operations: []*parakvv1.Operation{makePut(key, "v")}, TransactionId: key})),
 		"ID of another cluster": getError(node.GetOutcome(ctx, &parakvv1.GetOutcomeRequest{TransactionId: foreignID.Encode()})),
 		"standalone for_update": getError(node.Get(ctx, &parakvv1.GetRequest{Keys: [][]byte{key}, ForUpdate: true})),
@@ -196,7 +188,7 @@ func TestLimitsAreInclusiveAndNamedInErrors(t *testing.T) {
 		return operations
 	}
 	commit := func(operations ...*parakvv1.Operation) error {
-		return getError(node.CommitBatch(ctx, makeBatch(operations...)))
+		return getError(node.commitWithNewID(ctx, makeBatch(operations...)))
 	}
 	for _, test := range []struct {
 		name  string

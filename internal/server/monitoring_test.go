@@ -112,7 +112,7 @@ func (o observer) startAdds(key string) {
 	for range 4 {
 		workers.Go(func() {
 			for o.t.Context().Err() == nil {
-				if _, err := node.CommitBatch(o.t.Context(), makeBatch(add)); err != nil {
+				if _, err := node.commitWithNewID(o.t.Context(), makeBatch(add)); err != nil {
 					time.Sleep(10 * time.Millisecond)
 				}
 			}
@@ -217,7 +217,7 @@ func TestInspectionLeavesAnOpenTransactionFreeToCommit(t *testing.T) {
 		t.Errorf("transaction=%+v, expected one lock on alice that blocks a write", transaction)
 	}
 
-	requireNoError(t, stream.Send(&parakvv1.TransactionStep{StepNumber: 2, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}}))
+	requireNoError(t, stream.Send(&parakvv1.TransactionStep{TransactionId: id, StepNumber: 2, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}}}))
 	response, err := stream.Recv()
 	requireNoError(t, err)
 	requireNoError(t, <-writeResult)

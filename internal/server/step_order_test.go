@@ -154,7 +154,9 @@ func TestMisplacedTransactStepAbortsItsTransaction(t *testing.T) {
 				number, err := strconv.Atoi(field)
 				requireNoError(t, err)
 				step := proto.CloneOf(transfer.steps[number-1])
-				step.TransactionId = nil
+				if len(steps) > 0 {
+					step.TransactionId = nil
+				}
 				steps = append(steps, step)
 			}
 			if _, err := runSteps(node.openRawTransact(t.Context()), steps...); isCommitted {
@@ -199,7 +201,7 @@ func TestUnnumberedTransactStepsCannotWriteOrCommit(t *testing.T) {
 func TestReadsAndASoleStepNeedNoNumbers(t *testing.T) {
 	node, key := connectSharedNode(t), newKeyFactory()
 	soleStep := makeCommitStep(makePut(key("a"), "v"))
-	soleStep.Begin = makeLongBegin()
+	soleStep.Begin, soleStep.TransactionId = makeLongBegin(), node.createTransactionID(key("a"))
 	requireNoError(t, getError(runSteps(node.openRawTransact(t.Context()), soleStep)))
 	responses, err := runSteps(node.openRawTransact(t.Context()), makeGetStep(key("b")), makeGetStep(key("a")))
 	requireNoError(t, err)

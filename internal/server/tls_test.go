@@ -114,7 +114,9 @@ type connectionKind struct {
 func (c tlsCluster) listConnectionKinds(writer testNode) map[string]connectionKind {
 	return map[string]connectionKind{
 		"unary commit": {certs.RoleWriter, true, func(t *testing.T, config *tls.Config, key []byte) error {
-			return getError(parakvv1.NewKeyValueClient(c.dialGRPC(t, config)).CommitBatch(t.Context(), makeBatch(makePut(key, "written"))))
+			batch := makeBatch(makePut(key, "written"))
+			batch.TransactionId = writer.createTransactionID(key)
+			return getError(parakvv1.NewKeyValueClient(c.dialGRPC(t, config)).CommitBatch(t.Context(), batch))
 		}},
 		"Transact": {certs.RoleWriter, true, func(t *testing.T, config *tls.Config, key []byte) error {
 			stream, err := parakvv1.NewKeyValueClient(c.dialGRPC(t, config)).Transact(t.Context())
@@ -123,7 +125,8 @@ func (c tlsCluster) listConnectionKinds(writer testNode) map[string]connectionKi
 			}
 			// After a failed send, the receive returns the status of the stream.
 			_ = stream.Send(&parakvv1.TransactionStep{
-				StepNumber: 1, Operations: []*parakvv1.Operation{makePut(key, "written")}, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
+				TransactionId: writer.createTransactionID(key),
+				StepNumber:    1, Operations: []*parakvv1.Operation{makePut(key, "written")}, Action: &parakvv1.TransactionStep_Commit{Commit: &parakvv1.CommitTransaction{}},
 			})
 			return getError(stream.Recv())
 		}},

@@ -950,8 +950,7 @@ func (x *CreateTransactionIdResponse) GetTransactionId() []byte {
 type CommitBatchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
-	// Required in Multiplex. Optional in CommitBatch, but without it, an ambiguous
-	// commit cannot be passed to GetOutcome.
+	// Required. It comes from CreateTransactionId, and GetOutcome takes it after an ambiguous result.
 	TransactionId []byte              `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Options       *TransactionOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1673,7 +1672,8 @@ func (*RollbackTransaction) Descriptor() ([]byte, []int) {
 // operations are pipelined: a failure is reported by a later step.
 type TransactionStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Required in Multiplex. Optional in Transact, and read from the first step only.
+	// Required in Multiplex. In Transact, either the first step has it, or the
+	// commit step repeats that of the first response.
 	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// Required in the first step in Multiplex. Optional in Transact.
 	Begin      *BeginTransaction `protobuf:"bytes,2,opt,name=begin,proto3" json:"begin,omitempty"`

@@ -45,7 +45,7 @@ const (
 type KeyValueClient interface {
 	// GetCluster returns the nodes of the cluster and the identity of this node.
 	GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error)
-	// CreateTransactionId returns an ID that is valid for one commit on this node.
+	// CreateTransactionId returns an ID that is valid for one commit, which any node accepts.
 	CreateTransactionId(ctx context.Context, in *CreateTransactionIdRequest, opts ...grpc.CallOption) (*CreateTransactionIdResponse, error)
 	// CommitBatch applies the operations in order, all or none.
 	CommitBatch(ctx context.Context, in *CommitBatchRequest, opts ...grpc.CallOption) (*CommitResponse, error)
@@ -186,7 +186,7 @@ type KeyValue_MultiplexClient = grpc.BidiStreamingClient[RequestFrame, ResponseF
 type KeyValueServer interface {
 	// GetCluster returns the nodes of the cluster and the identity of this node.
 	GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error)
-	// CreateTransactionId returns an ID that is valid for one commit on this node.
+	// CreateTransactionId returns an ID that is valid for one commit, which any node accepts.
 	CreateTransactionId(context.Context, *CreateTransactionIdRequest) (*CreateTransactionIdResponse, error)
 	// CommitBatch applies the operations in order, all or none.
 	CommitBatch(context.Context, *CommitBatchRequest) (*CommitResponse, error)

@@ -1,15 +1,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { type CallOptions, Metadata, type ServiceError, status } from "@grpc/grpc-js";
 import {
+  CommitBatchRequest,
   ConditionFailure,
+  CreateTransactionIdRequest,
   Error as ErrorDetail,
   GetRequest,
   type KeyValueClient,
   Operation,
   OperationType,
   Outcome,
-  TransactionStep,
-  type TransactionStepResponse,
 } from "./generated/parakv/v1/key_value";
 import { StatusDetails } from "./generated/status";
 
@@ -60,22 +60,13 @@ async function retryOnNodes<Result>(nodes: KeyValueClient[], call: (node: KeyVal
 function commitBatch(nodes: KeyValueClient[], operations: Operation[]): Promise<void> {
   let priority = 0n;
   return retryOnNodes(nodes, async (node) => {
-    // An ID is valid only on the node that created it. Unlike two calls, a stream reaches one node behind any load balancer.
-    const stream = node.transact(new Metadata(), { deadline: Date.now() + callTimeoutMilliseconds });
-    let transactionId: Buffer = Buffer.alloc(0);
+    const { transactionId } = await callUnary(node, node.createTransactionId, CreateTransactionIdRequest.create({ recordKey: operations[0].key }));
     try {
-      stream.write(TransactionStep.create({ stepNumber: 1, begin: { options: { priority } }, operations: operations.slice(0, 1) }));
-      for await (const response of stream as AsyncIterable<TransactionStepResponse>) {
-        if (transactionId.length > 0) return;
-        // The commit is sent only once the ID is known.
-        transactionId = response.transactionId;
-        stream.end(TransactionStep.create({ stepNumber: 2, operations: operations.slice(1), commit: {} }));
-      }
-      throw new Error("the stream ended without a response to the commit");
+      await callUnary(node, node.commitBatch, CommitBatchRequest.create({ transactionId, operations, options: { priority } }));
     } catch (caught) {
       const error = caught as ServiceError;
       priority = decodeErrorDetail(error)?.priority || priority;
-      if (transactionId.length === 0 || definiteCodes.includes(error.code)) throw error;
+      if (definiteCodes.includes(error.code)) throw error;
       const otherNodesFirst = [...nodes.filter((other) => other !== node), node];
       const outcome = await retryOnNodes(otherNodesFirst, (other) => callUnary(other, other.getOutcome, { transactionId })).then(
         (response) => response.outcome,

@@ -27,6 +27,7 @@ var (
 	ConditionUnconfirmed = defineEvent("condition_unconfirmed")
 	ReadSecondRound      = defineEvent("read_second_round")
 	RequestResent        = defineEvent("request_resent")
+	RequestForwarded     = defineEvent("request_forwarded")
 	RequestShed          = defineEvent("request_shed")
 	BacklogPaced         = defineEvent("failover_backlog_paced")
 )

@@ -101,7 +101,12 @@ func createLedger(c *cluster, accountCount int) *ledger {
 		})
 	}
 	for operations := range slices.Chunk(puts, keysPerRequest) {
-		l.executeRequest(&parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{Operations: operations}}}, func(*parakvv1.Response) {})
+		id, failure := c.hosts[0].node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{RecordKey: operations[0].Key})
+		if failure != nil {
+			c.t.Fatal(failure)
+		}
+		batch := &parakvv1.CommitBatchRequest{Operations: operations, TransactionId: id}
+		l.executeRequest(&parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}, func(*parakvv1.Response) {})
 	}
 	return l
 }

@@ -221,7 +221,12 @@ func (g grpcInterface) openSnapshot(ctx context.Context, spans []client.Span) er
 }
 
 func (g grpcInterface) commitBatch(ctx context.Context, writes []write) error {
-	_, err := g.stub.CommitBatch(ctx, &parakvv1.CommitBatchRequest{Operations: convertSlice(writes, write.toMessage)})
+	operations := convertSlice(writes, write.toMessage)
+	created, err := g.stub.CreateTransactionId(ctx, &parakvv1.CreateTransactionIdRequest{RecordKey: operations[0].Key})
+	if err != nil {
+		return err
+	}
+	_, err = g.stub.CommitBatch(ctx, &parakvv1.CommitBatchRequest{TransactionId: created.TransactionId, Operations: operations})
 	return err
 }
 

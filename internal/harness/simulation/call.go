@@ -64,9 +64,23 @@ func (h *Host) Submit(request *parakvv1.Request) *Call {
 	p.schedule(localDelay, func() {
 		call.isDelivered = !p.isExiting
 		p.requireResponse(call, requestID)
+		p.assignMissingID(request, call.timeout)
 		p.node.Submit(request, func(response *parakvv1.Response) { p.sendResponse(call, requestID, response) })
 	})
 	return call
+}
+
+// assignMissingID calls CreateTransactionId for a batch without an ID, so that a script needs one call per batch.
+func (p *process) assignMissingID(request *parakvv1.Request, timeout time.Duration) {
+	batch := request.GetCommitBatch()
+	if len(batch.GetOperations()) == 0 || len(batch.TransactionId) > 0 {
+		return
+	}
+	key := batch.Operations[0].GetKey()
+	// A node that creates no ID is not ready, and rejects the batch for that reason.
+	batch.TransactionId, _ = p.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
+		RecordKey: key[:min(len(key), parakvv1.MaxKeyBytes)], TimeoutMicroseconds: uint64(timeout.Microseconds()),
+	})
 }
 
 // AwaitResponse runs the cluster until the call has ended. The response is nil

@@ -34,6 +34,8 @@ type client struct {
 type attempt struct {
 	history.Transaction
 	id []byte
+	// isForwarded is set if the request went to another node than that of its ID.
+	isForwarded bool
 }
 
 func (w *workload) startClient(body func(*client)) {
@@ -179,6 +181,10 @@ func (c *client) commitBatchWithTimeout(operations []history.Operation, timeout 
 	if c.random.sampleChance(0.9) {
 		a.id = c.createTransactionID(host, sampleElement(c.random, operations...).Key, timeout)
 	}
+	if a.id != nil && c.random.sampleChance(0.1) {
+		receiver := c.sampleHost()
+		host, a.isForwarded = receiver, receiver != host
+	}
 	if c.needsMarker(a) {
 		a.Operations = append(a.Operations, c.createMarker())
 	}
@@ -232,7 +238,7 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 // the node's late response is judged instead: with contact, it must be definite and true.
 func (c *client) judgeAmbiguity(a *attempt, call *Call) {
 	hasLostContact := func() bool {
-		return (c.injector.hasDisruptionSince(a.Invoked) && c.injector.contacts.hasLostContact(call.host, a.Invoked)) ||
+		return (c.injector.hasDisruptionSince(a.Invoked) && (a.isForwarded || c.injector.contacts.hasLostContact(call.host, a.Invoked))) ||
 			call.host.decommissionedAt >= a.Invoked || call.followsExit(a.Invoked) || c.hasOutcomeExpired(call.Response.GetError().GetTransactionId())
 	}
 	if call.IsDone() && call.Completed < call.Submitted+call.timeout+silenceTimeout {

@@ -37,6 +37,7 @@ var minPathCounts = map[string]uint64{
 	"event.condition_unconfirmed":             10,
 	"event.direct_acknowledgement":            500,
 	"event.rejection_fenced":                  20,
+	"event.request_forwarded":                 100,
 	"event.request_paused":                    20,
 	"event.write_piece_sent":                  20,
 	"event.read_remainder_sent":               20,

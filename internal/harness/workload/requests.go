@@ -172,7 +172,7 @@ func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 	case APIInteractive:
 		result, err = s.commitInteractively(ctx, db)
 	case APIGRPC:
-		result, err = s.commitUnary(ctx, l.clients.unary, false)
+		result, err = s.commitUnary(ctx, l.clients.unary)
 	}
 	sample.end, sample.commitStart, sample.retryCount = l.GetElapsedTime(), s.commitStart.Sub(l.origin), max(0, result.AttemptCount-1)
 

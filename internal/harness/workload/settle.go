@@ -2,13 +2,11 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 )
 
@@ -65,27 +63,9 @@ func (r *run) settleAmbiguousCommits(ctx context.Context, isLoadOver func() bool
 }
 
 func (r *run) fetchFinalResponse(ctx context.Context, commit ambiguousCommit) (response, error) {
-	if commit.id == nil {
-		return r.resubmitTransfer(ctx, transferNumber(commit.sequence))
-	}
 	result, err := settleCommit(ctx, r.clients.getClient(commit.sequence), commit.id)
 	if result.Outcome == client.OutcomeCommitted {
 		return response{outcome: outcomeCommitted, timestamp: result.CommitTimestamp}, err
 	}
 	return response{outcome: outcomeFailed}, err
-}
-
-// resubmitTransfer settles a commit without an ID, which GetOutcome cannot. Once the idempotency
-// key exists, no delayed attempt can commit.
-func (r *run) resubmitTransfer(ctx context.Context, number transferNumber) (response, error) {
-	s := &submission{ledger: r.ledger, transfer: r.ledger.deriveTransfer(number)}
-	return RetryThroughOutage(ctx, func() (response, error) {
-		ctx, cancel := context.WithTimeout(ctx, parakvv1.DefaultRequestTimeout)
-		defer cancel()
-		final, err := s.makeResponse(s.commitUnary(ctx, r.clients.unary, true))
-		if _, isAmbiguous := errors.AsType[*client.AmbiguousCommitError](err); isAmbiguous {
-			err = fmt.Errorf("%w: no node responded to the repeated transfer", client.ErrUnavailable)
-		}
-		return final, err
-	})
 }

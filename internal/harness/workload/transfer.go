@@ -33,14 +33,12 @@ type submission struct {
 	operations []client.Operation
 	// commitStart is the time of the last commit call.
 	commitStart time.Time
-	// isInferred is set if the commit was learned from the idempotency key's row.
-	isInferred bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
 func (s *submission) resetBuffers() {
-	s.buffer, s.operations, s.isInferred = s.buffer[:0], s.operations[:0], false
+	s.buffer, s.operations = s.buffer[:0], s.operations[:0]
 }
 
 // claimBytes returns the bytes that were appended to s.buffer to make extended.
@@ -109,14 +107,10 @@ func (s *submission) makeResponse(result client.CommitResult, err error) (respon
 	if rejection, isRejection := errors.AsType[rejectionError](err); isRejection {
 		return rejection.response, nil
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return response{outcome: outcomeFailed}, err
-	case s.isInferred:
-		return response{result.CommitTimestamp, outcomeFoundCommitted}, nil
-	default:
-		return response{result.CommitTimestamp, outcomeCommitted}, nil
 	}
+	return response{result.CommitTimestamp, outcomeCommitted}, nil
 }
 
 // commitInteractively reads the idempotency key and both balances, then writes

@@ -18,7 +18,7 @@ import (
 )
 
 // unaryClient sends each unary gRPC call to the next node, as a load balancer without health
-// checks does. It knows no node's identity, so its commits have no transaction ID.
+// checks does. Most commits thus reach another node than the one that created their ID.
 type unaryClient struct {
 	nodes     []parakvv1.KeyValueClient
 	protocol  parakvv1.CommitProtocol
@@ -73,7 +73,7 @@ func (f unaryFailure) isRetryable() bool {
 func (c *unaryClient) callWithRetries(ctx context.Context, call func(parakvv1.KeyValueClient) error) error {
 	const maxBackoffShift = 3
 	for retryCount := 0; ctx.Err() == nil; retryCount++ {
-		if err := call(c.nodes[c.callCount.Add(1)%uint64(len(c.nodes))]); err == nil || !classifyUnaryError(err).isRetryable() {
+		if err := call(c.getNextNode()); err == nil || !classifyUnaryError(err).isRetryable() {
 			return err
 		}
 		if retryCount > 0 {
@@ -94,37 +94,61 @@ func (c *unaryClient) getRow(ctx context.Context, key []byte) (row client.Row, e
 	return row, err
 }
 
-// commitUnary relies on the idempotency key to retry after an ambiguous attempt. If that key
-// then exists, its row has the commit timestamp. isAmbiguous says that an earlier call may have
-// committed. The result is ambiguous, without an ID, if such an attempt remains unresolved.
-func (s *submission) commitUnary(ctx context.Context, c *unaryClient, isAmbiguous bool) (result client.CommitResult, err error) {
+// commitUnary gives each attempt a new ID, and resolves an ambiguous attempt before it starts the next.
+func (s *submission) commitUnary(ctx context.Context, c *unaryClient) (result client.CommitResult, err error) {
 	request := &parakvv1.CommitBatchRequest{Operations: s.listMessages(), Options: &parakvv1.TransactionOptions{CommitProtocol: c.protocol}}
+	idRequest := &parakvv1.CreateTransactionIdRequest{RecordKey: request.Operations[idempotencyOperationIndex].Key}
 	s.commitStart = time.Now()
-	var failure unaryFailure
+	var unresolvedID []byte
 	err = c.callWithRetries(ctx, func(node parakvv1.KeyValueClient) error {
-		response, err := node.CommitBatch(ctx, request)
-		result.CommitTimestamp = client.Timestamp(response.GetCommitTimestamp())
-		if result.AttemptCount++; err != nil {
-			failure = classifyUnaryError(err)
-			isAmbiguous = isAmbiguous || !failure.isDefinite
-			request.Options.Priority = cmp.Or(request.Options.Priority, failure.detail.GetPriority())
+		created, err := node.CreateTransactionId(ctx, idRequest)
+		if err != nil {
+			return err
 		}
-		return err
+		request.TransactionId = created.TransactionId
+		result.AttemptCount++
+		response, err := c.getNextNode().CommitBatch(ctx, request)
+		if err == nil {
+			result.CommitTimestamp = client.Timestamp(response.CommitTimestamp)
+			return nil
+		}
+		failure := classifyUnaryError(err)
+		request.Options.Priority = cmp.Or(failure.detail.GetPriority(), request.Options.Priority)
+		if failure.isDefinite {
+			return err
+		}
+		switch outcome := c.getOutcome(ctx, request.TransactionId); outcome.GetOutcome() {
+		case parakvv1.Outcome_OUTCOME_ABORTED:
+			return err
+		case parakvv1.Outcome_OUTCOME_COMMITTED:
+			result.CommitTimestamp = client.Timestamp(outcome.CommitTimestamp)
+		default:
+			unresolvedID = request.TransactionId
+		}
+		return nil
 	})
-	if condition := failure.detail.GetCondition(); condition != nil {
+	if unresolvedID != nil {
+		return result, &client.AmbiguousCommitError{ID: unresolvedID}
+	}
+	if condition := classifyUnaryError(err).detail.GetCondition(); condition != nil {
 		err = convertFailedCondition(&client.ConditionFailedError{
 			OperationIndex: int(condition.OperationIndex), Failure: client.ConditionFailure(condition.Failure), ReadTimestamp: client.Timestamp(condition.ReadTimestamp),
 		})
-		if isAmbiguous && condition.OperationIndex == idempotencyOperationIndex {
-			var row client.Row
-			row, err = c.getRow(ctx, request.Operations[idempotencyOperationIndex].Key)
-			result.CommitTimestamp, s.isInferred = row.CommitTimestamp, true
-		}
-	}
-	if isAmbiguous && IsTransient(err) {
-		return result, &client.AmbiguousCommitError{}
 	}
 	return result, err
+}
+
+// getOutcome returns nil if no node knows the outcome before ctx ends.
+func (c *unaryClient) getOutcome(ctx context.Context, transactionID []byte) (outcome *parakvv1.GetOutcomeResponse) {
+	_ = c.callWithRetries(ctx, func(node parakvv1.KeyValueClient) (err error) {
+		outcome, err = node.GetOutcome(ctx, &parakvv1.GetOutcomeRequest{TransactionId: transactionID})
+		return err
+	})
+	return outcome
+}
+
+func (c *unaryClient) getNextNode() parakvv1.KeyValueClient {
+	return c.nodes[c.callCount.Add(1)%uint64(len(c.nodes))]
 }
 
 func (s *submission) listMessages() []*parakvv1.Operation {

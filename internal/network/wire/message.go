@@ -83,6 +83,8 @@ const (
 	KindPush Kind = iota + 96
 	KindHeartbeat
 	KindHeartbeatReply
+	KindForwardedRequest
+	KindForwardedResponse
 	KindDirectoryRequest
 	KindDirectoryOffer
 	KindLoadReportRequest

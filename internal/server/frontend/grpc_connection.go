@@ -23,13 +23,11 @@ type grpcConnection struct {
 	openedStreamID uint32
 	callCount      atomic.Int64
 	pingState
-	confirmation confirmationState
 
 	// outputMutex also orders the writes to Conn.
-	outputMutex       sync.Mutex
-	output            frameScanner
-	isPingDue         bool
-	isConfirmationDue bool
+	outputMutex sync.Mutex
+	output      frameScanner
+	isPingDue   bool
 
 	mutex sync.Mutex
 	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -28,8 +27,6 @@ type pingState struct {
 	isPingPending atomic.Bool
 	// These are offsets in gRPC's output: its end, that of the latest ping, and that of the latest acknowledged one.
 	outputOffset, pingOffset, acknowledgedOffset atomic.Int64
-	// acknowledgedPayload has the latest 8 bytes of an acknowledgement, and belongs to gRPC's reader.
-	acknowledgedPayload uint64
 
 	watchMutex      sync.Mutex
 	silenceHandlers map[*func()]struct{}
@@ -76,13 +73,10 @@ func (c *grpcConnection) runSilenceChecks() {
 	}
 }
 
-func (c *grpcConnection) sendPing() { c.sendDuePing(&c.isPingDue) }
-
-// sendDuePing sets isDue, which outputMutex guards.
-func (c *grpcConnection) sendDuePing(isDue *bool) {
+func (c *grpcConnection) sendPing() {
 	c.outputMutex.Lock()
 	defer c.outputMutex.Unlock()
-	*isDue = true
+	c.isPingDue = true
 	if c.writeDuePing() != nil {
 		c.Conn.Close()
 	}
@@ -90,37 +84,20 @@ func (c *grpcConnection) sendDuePing(isDue *bool) {
 
 // writeDuePing requires outputMutex. Within a frame or a header block, it leaves the ping to the next Write.
 func (c *grpcConnection) writeDuePing() error {
-	if !c.output.canInsertFrame() {
+	if !c.isPingDue || !c.output.canInsertFrame() {
 		return nil
 	}
-	var frames []byte
-	if c.isPingDue {
-		c.pingOffset.Store(c.outputOffset.Load())
-		frames = append(frames, pingFrame...)
-	}
-	if c.isConfirmationDue {
-		frames = append(frames, confirmationFrame...)
-	}
-	if c.isPingDue, c.isConfirmationDue = false, false; frames == nil {
-		return nil
-	}
-	_, err := c.Conn.Write(frames)
+	c.isPingDue = false
+	c.pingOffset.Store(c.outputOffset.Load())
+	_, err := c.Conn.Write(pingFrame)
 	return err
 }
 
-// observeInput takes the bytes of part.
-func (c *grpcConnection) observeInput(part framePart, input []byte) {
+func (c *grpcConnection) observeInput(part framePart, _ []byte) {
 	if c.hasInput.Store(true); part.frameType != http2PingType || part.flags&http2AckFlag == 0 {
 		return
 	}
-	for _, value := range input {
-		c.acknowledgedPayload = c.acknowledgedPayload<<8 | uint64(value)
-	}
-	switch {
-	case c.input.remainingBytes > 0:
-	case c.acknowledgedPayload == binary.BigEndian.Uint64(confirmationFrame[http2HeaderBytes:]):
-		c.finishConfirmation()
-	default:
+	if c.input.remainingBytes == 0 {
 		c.acknowledgedOffset.Store(max(c.acknowledgedOffset.Load(), c.pingOffset.Load()))
 		c.isPingPending.Store(false)
 	}

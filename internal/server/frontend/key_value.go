@@ -59,20 +59,7 @@ func (s *keyValueService) CreateTransactionId(_ context.Context, request *parakv
 }
 
 func (s *keyValueService) CommitBatch(ctx context.Context, request *parakvv1.CommitBatchRequest) (*parakvv1.CommitResponse, error) {
-	commit := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: request}}
-	if len(request.TransactionId) > 0 {
-		response, err := s.executeRequest(ctx, commit)
-		return response.GetCommitBatch(), err
-	}
-	b, err := s.frontend.GetBackend()
-	if err != nil {
-		return nil, makeAmbiguous(err, nil)
-	}
-	generatedID, err := b.confirmCall(ctx, node.ChooseRecordKey(request), request.SizeVT(), parakvv1.DefaultRequestTimeout)
-	if err != nil {
-		return nil, err
-	}
-	response, err := b.executeRequest(ctx, &node.Submission{Request: commit, GeneratedID: generatedID})
+	response, err := s.executeRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: request}})
 	return response.GetCommitBatch(), err
 }
 

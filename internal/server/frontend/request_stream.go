@@ -232,10 +232,6 @@ func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error 
 	switch step, denial := request.GetStep(), authorizeRequest(r.role, request); {
 	case denial != nil:
 		return denial
-	case request.GetCommitBatch() != nil && len(request.GetTransactionID()) == 0:
-		// Nothing else on a stream shows for how long the request was in transit, or that its caller still waits.
-		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
-			"a batch on a stream needs a transaction_id; call CreateTransactionId, or use the unary CommitBatch")
 	case r.closeCause != nil:
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the node is shutting down")
 	case len(r.transactions) > 0 && r.exceedsActiveLimits(1) && !node.ReleasesLocks(request):

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,10 +24,18 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 		return makeAmbiguous(err, step.TransactionId)
 	}
 	transactionID := step.TransactionId
+	// generatedID is nil if the client knew the ID before the call.
+	var generatedID []byte
 	if len(transactionID) == 0 {
-		if transactionID, err = b.confirmCall(stream.Context(), findFirstKey(step), step.SizeVT(), parakvv1.DefaultTransactionTimeout); err != nil {
-			return err
+		var failure *parakvv1.Error
+		generatedID, failure = b.node.CreateTransactionID(&parakvv1.CreateTransactionIdRequest{
+			RecordKey: findFirstKey(step), TimeoutMicroseconds: GetTimeoutMicroseconds(stream.Context()),
+		})
+		failure = cmp.Or(failure, checkCommitID(step, generatedID))
+		if failure != nil {
+			return ConvertError(failure)
 		}
+		transactionID = generatedID
 	}
 	// The node reports a rejection of the first step, because only it knows whether
 	// another delivery of the transaction ID may commit.
@@ -62,10 +71,25 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 		} else if err != nil {
 			return ignoreEOF(err)
 		}
+		if failure := checkCommitID(step, generatedID); failure != nil {
+			return ConvertError(failure)
+		}
 		if submittedNumber != 0 {
 			step.StepNumber = submittedNumber + 1
 		}
 	}
+}
+
+// checkCommitID requires that a commit step repeats generatedID, unless that is nil. The client
+// then knew the ID before it committed, so it can resolve a lost response with GetOutcome.
+func checkCommitID(step *parakvv1.TransactionStep, generatedID []byte) *parakvv1.Error {
+	if step.GetCommit() == nil || generatedID == nil || bytes.Equal(step.TransactionId, generatedID) {
+		return nil
+	}
+	failure := parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+		"the commit step must repeat the transaction_id of the first response, unless the first step has one from CreateTransactionId")
+	// If a proxy has repeated the stream, the step has the ID of the first delivery, which may have committed.
+	return coordinator.MakeAmbiguous(failure, step.TransactionId)
 }
 
 func (s *keyValueService) receiveStep(stream parakvv1.KeyValue_TransactServer) (*parakvv1.TransactionStep, error) {

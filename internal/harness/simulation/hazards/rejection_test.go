@@ -67,8 +67,12 @@ func TestSecondDeliveryOfACommittedBatchGetsNoDefiniteError(t *testing.T) {
 
 func TestDeliveryAfterADefiniteErrorDoesNotCommit(t *testing.T) {
 	for name, deliverFirst := range map[string]func(*script, *transaction) call{
-		"other node":            func(s *script, t *transaction) call { return s.submitRequest(s.rival, t.makeTransferRequest()) },
-		"rejected by admission": func(s *script, t *transaction) call { return s.submitRejected(t.host, t.makeTransferRequest()) },
+		"other node whose forwarding fails": func(s *script, t *transaction) call {
+			s.holdMessages(messages{class: forwardedRequests})
+			return s.submitRequest(s.rival, t.makeTransferRequest())
+		},
+		"rejected by another node": func(s *script, t *transaction) call { return s.submitRejected(s.rival, t.makeTransferRequest()) },
+		"rejected by admission":    func(s *script, t *transaction) call { return s.submitRejected(t.host, t.makeTransferRequest()) },
 		"commit step": func(_ *script, t *transaction) call {
 			t.begin = nil
 			return t.submitCommit().call

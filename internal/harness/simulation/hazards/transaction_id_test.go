@@ -62,8 +62,8 @@ func TestIDWithAnotherRecordKeyDoesNotShareARejection(t *testing.T) {
 	s := startScript(t)
 	transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
 	transfer.requireCommit()
-	first := s.submitRequest(s.rival, transfer.makeCollidingTransaction(carol).makeTransferRequest())
-	second := s.submitRequest(s.rival, transfer.makeTransferRequest())
+	first := s.submitRejected(s.rival, transfer.makeCollidingTransaction(carol).makeTransferRequest())
+	second := s.submitRejected(s.rival, transfer.makeTransferRequest())
 	first.requireError(reasonUnavailable)
 	second.requireError(reasonAmbiguous)
 }

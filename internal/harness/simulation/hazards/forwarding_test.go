@@ -1,0 +1,89 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+var (
+	forwardedRequests  = matchKinds(wire.KindForwardedRequest)
+	forwardedResponses = matchKinds(wire.KindForwardedResponse)
+)
+
+// beginForwarded returns a transaction with an ID of the coordinator, whose requests go to the rival.
+func (s *script) beginForwarded() *transaction {
+	t := s.beginTransaction(s.coordinator, alice)
+	t.host = s.rival
+	return t
+}
+
+func TestBatchCommitsThroughAnotherNodeThanThatOfItsID(t *testing.T) {
+	s := startScript(t)
+	transfer := s.beginForwarded().submitBatch(makeTransfer(10)...)
+	if committed, queried := transfer.requireCommit(), transfer.queryOutcome().requireOutcome(outcomeCommitted); committed != queried {
+		s.Fatalf("commit_timestamp=%v, but the outcome has %v", committed, queried)
+	}
+	s.beginForwarded().submitBatch(makeTransfer(91)...).requireError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED)
+	s.requireBalances(90, 110)
+}
+
+func TestStepsRunThroughAnotherNodeThanThatOfTheirID(t *testing.T) {
+	s := startScript(t)
+	transfer := s.beginForwarded().submitWrites(makeAdd(alice, -10))
+	transfer.submitGet(alice).requireRows(alice + "=90")
+	transfer.submitCommit(makeAdd(bob, 10)).requireCommit()
+	s.requireBalances(90, 110)
+}
+
+func TestRepeatedForwardingAppliesOnce(t *testing.T) {
+	s := startScript(t)
+	requests := s.recordMessages(messages{class: forwardedRequests})
+	s.beginForwarded().submitBatch(makeTransfer(10)...).requireCommit()
+	if requests.countMessages() != 1 {
+		s.Fatalf("request_count=%d, expected 1", requests.countMessages())
+	}
+	requests.releaseMessages()
+	s.runFor(time.Second)
+	s.requireBalances(90, 110)
+}
+
+func TestForwardedBatchThatArrivesAfterItsDefiniteErrorDoesNotCommit(t *testing.T) {
+	s := startScript(t)
+	requests := s.holdMessages(messages{class: forwardedRequests})
+	s.beginForwarded().submitBatch(makeTransfer(10)...).requireError(reasonUnavailable)
+	requests.releaseMessages()
+	s.runFor(time.Second)
+	s.requireBalances(100, 100)
+}
+
+// The forwarding node cannot tell whether the commit is that of this batch or of another with its ID.
+func TestLostResponseOfAForwardedCommitIsAmbiguous(t *testing.T) {
+	s := startScript(t)
+	s.holdMessages(messages{class: forwardedResponses})
+	s.beginForwarded().submitBatch(makeTransfer(10)...).requireError(reasonAmbiguous)
+	s.requireBalances(90, 110)
+}
+
+func TestBatchWithTheIDOfAFailedNodeGetsAPromptDefiniteError(t *testing.T) {
+	for name, injectFault := range map[string]func(*script){
+		"crash": func(s *script) { crashHosts(s.coordinator) },
+		"restart": func(s *script) {
+			crashHosts(s.coordinator)
+			s.restartHosts(s.coordinator)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			transfer := s.beginForwarded()
+			injectFault(s)
+			transfer.submitBatch(makeTransfer(10)...).requireError(reasonUnavailable)
+			if latency := transfer.Completed - transfer.Submitted; latency > time.Second {
+				s.Fatalf("latency=%v, expected at most 1s", latency)
+			}
+			s.requireBalances(100, 100)
+		})
+	}
+}
