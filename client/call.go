@@ -33,6 +33,8 @@ type call struct {
 	isStep, isRollback bool
 	// transactionID is that of a step.
 	transactionID TransactionID
+	// queuedAt is the time since monotonicOrigin.
+	queuedAt time.Duration
 	// The connection's mutex guards these five once queued. encoded is nil once sent.
 	encoded      *byteBuffer
 	requestBytes int

@@ -143,6 +143,7 @@ func (c *connection) queueCallUntil(request *parakvv1.Request, sendDeadline time
 	step := request.GetStep()
 	call.isStep, call.isRollback, call.transactionID = step != nil, step.GetRollback() != nil, step.GetTransactionId()
 	call.appendRequest(request, requestBytes)
+	call.queuedAt = time.Since(monotonicOrigin)
 
 	c.mutex.Lock()
 	failure := c.failure
@@ -230,6 +231,7 @@ func (c *connection) receiveFrames() error {
 			calls = append(calls, call)
 			if call != nil {
 				c.roundTripMeter.observeLatency(now.Sub(call.sentAt))
+				call.traceResponse(response, now)
 				delete(c.sent, call.id)
 				c.largeSentBytes -= call.countLargeBytes()
 				c.activeCallCount.Add(-1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 )
 
 // Outcome is the final state of a transaction.
@@ -120,7 +121,9 @@ func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *p
 		return CommitResult{}, err
 	}
 	db.latestCommit.observeTimestamp(timestamp)
-	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: time.Since(commit.sentAt)}, nil
+	latency, stages := time.Since(commit.sentAt), response.GetStageMicroseconds()
+	attributeRemainder(stages, tracing.ClientReceive, latency)
+	return CommitResult{CommitTimestamp: timestamp, TransactionID: commit.id, CommitLatency: latency, StageMicroseconds: stages}, nil
 }
 
 // resolveMissingResponse replaces the missing response to a commit with its outcome.

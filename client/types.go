@@ -105,4 +105,7 @@ type CommitResult struct {
 	// CommitLatency is the time from sending the commit of the last attempt to
 	// learning its outcome.
 	CommitLatency time.Duration
+	// StageMicroseconds divides CommitLatency among the stages of its critical path, and is
+	// indexed by parakvv1.TraceStage. It is nil if the commit's own response was lost.
+	StageMicroseconds []uint32
 }

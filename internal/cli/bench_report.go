@@ -64,5 +64,6 @@ func printBenchResult(output io.Writer, result benchResult) error {
 	for _, violation := range result.Violations {
 		fmt.Fprintf(table, "\t%s\n", violation)
 	}
+	printLatencyStages(table, result.LatencyStages)
 	return table.Flush()
 }

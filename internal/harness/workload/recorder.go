@@ -74,6 +74,8 @@ type transferSample struct {
 	// isRepeat marks a duplicate that was sent after the response to its transfer.
 	isDuplicate, isRepeat, isShed bool
 	retryCount                    int
+	// stageMicroseconds is that of the client.CommitResult.
+	stageMicroseconds []uint32
 	// The times are offsets from the end of the warm-up.
 	intendedStart, actualStart, commitStart, end time.Duration
 }
@@ -104,6 +106,7 @@ type recorder struct {
 	latencies                           [latencyKindCount]latencyHistogram
 	failedQueryCounts                   [latencyKindCount]int
 	startLag                            latencyHistogram
+	stages                              stageHistogram
 	seconds                             []*secondRecord
 	offeredCount, retryCount, shedCount int
 	warmupAmbiguousCount                int
@@ -163,6 +166,7 @@ func (r *recorder) recordTransfer(sample transferSample) {
 	}
 	r.latencies[latencyTransfer].recordLatency(latency)
 	second.transferLatency.recordLatency(latency)
+	r.stages.recordTransfer(&sample, latency)
 }
 
 func (r *recorder) recordQuery(kind latencyKind, intendedStart, end time.Duration, succeeded bool) {

@@ -78,6 +78,8 @@ type Report struct {
 	CheckedKeyCount        int     `json:"checked_key_count"`
 
 	Timeline []Second `json:"timeline"`
+	// LatencyStages is absent from a merged report.
+	LatencyStages []LatencyStage `json:"latency_stages,omitempty"`
 	// Histograms holds the encoded latency histograms by name.
 	Histograms map[string]string `json:"histograms,omitempty"`
 }
@@ -151,7 +153,7 @@ func (r *Report) addMeasurements(recorder *recorder, usage loadUsage) error {
 	r.GeneratorLagP50MS = recorder.startLag.getMilliseconds(50)
 	r.GeneratorLagP99MS = recorder.startLag.getMilliseconds(99)
 	r.GeneratorShedCount, r.WarmupAmbiguousCount = recorder.shedCount, recorder.warmupAmbiguousCount
-	r.RetryCount = recorder.retryCount
+	r.RetryCount, r.LatencyStages = recorder.retryCount, recorder.stages.listStages()
 	r.ReadCount, r.FailedReadCount = int(recorder.latencies[latencyRead].TotalCount()), recorder.failedQueryCounts[latencyRead]
 	r.StatementCount, r.FailedStatementCount = int(recorder.latencies[latencyStatement].TotalCount()), recorder.failedQueryCounts[latencyStatement]
 

@@ -175,6 +175,7 @@ func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 		result, err = s.commitUnary(ctx, l.clients.unary)
 	}
 	sample.end, sample.commitStart, sample.retryCount = l.GetElapsedTime(), s.commitStart.Sub(l.origin), max(0, result.AttemptCount-1)
+	sample.stageMicroseconds = result.StageMicroseconds
 
 	stored := &r.responses[r.kind]
 	*stored, err = s.makeResponse(result, err)
