@@ -4,11 +4,16 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/lemonfield-pay/parakv/internal/network/tcpdial"
 )
 
 // dialConcurrently is dialNode with a further dial after each Config.SilenceTimeout, because a load balancer may
 // have chosen a paused node. It returns the first connection. It fails once the first dial fails or replaced ends.
 func (p *pool) dialConcurrently(ctx context.Context, node *node, replaced *connection) (*connection, error) {
+	if p.config.dialOverride == nil {
+		tcpdial.WaitForNames(ctx, p.config.resolver, node.address)
+	}
 	pendingCtx, cancelPending := context.WithCancel(ctx)
 	if replaced != nil {
 		defer context.AfterFunc(replaced.ctx, cancelPending)()

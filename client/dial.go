@@ -29,7 +29,7 @@ func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (
 	c.resolver, c.dialOverride, c.addressIndex = config.resolver, config.dialOverride, node.nextAddressIndex.Add(1)-1
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
-	c.channel, err = grpc.NewClient("passthrough:///"+node.address, append(certs.NewDialOptions(config.getTLSConfig, config.credentials),
+	c.channel, err = grpc.NewClient(tcpdial.FormatGRPCTarget(node.address), append(certs.NewDialOptions(config.getTLSConfig, config.credentials),
 		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithDisableRetry(),
 		// Static windows turn off gRPC's bandwidth probes, which cost two

@@ -17,7 +17,7 @@ func newBackupCommand() *cobra.Command {
 		Short: "Write one snapshot of a running cluster to a directory",
 		Long: `Write one consistent snapshot to a new or empty directory while the cluster
 serves. After an interruption, the same command finishes the same snapshot.`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MatchAll(cobra.ExactArgs(1), requireLocalPaths),
 	}
 	flags := addBulkFlags(command)
 	flags.addJSONFlag(command)
@@ -49,7 +49,7 @@ func newVerifyBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify DIRECTORY",
 		Short: "Check that a backup is complete and undamaged, without a cluster",
-		Args:  cobra.ExactArgs(1),
+		Args:  cobra.MatchAll(cobra.ExactArgs(1), requireLocalPaths),
 	}
 	flags := &dataFlags{}
 	flags.addJSONFlag(command)

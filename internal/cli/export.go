@@ -25,7 +25,7 @@ func newExportCommand() *cobra.Command {
 		Short: "Write one snapshot as JSON Lines",
 		Long: `Write lines such as {"key":"a","value":"1"}, in key order, to a new FILE or to
 standard output. FILE appears only once it is complete.`,
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireLocalPaths),
 	}
 	flags := addBulkFlags(command)
 	flags.addEncodingFlag(command)

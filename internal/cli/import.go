@@ -23,7 +23,7 @@ func newImportCommand() *cobra.Command {
 		Long: `Load lines such as {"key":"a","value":"1"} from FILE or standard input, in many
 concurrent transactions. A key that already has its value is skipped, so an
 interrupted import can be run again. A key with another value is an error.`,
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireLocalPaths),
 	}
 	flags := addBulkFlags(command)
 	flags.addJSONFlag(command)

@@ -23,7 +23,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Verify a backup, write it into a new and empty cluster, and compare the result
 with the backup. The cluster refuses other clients until that has succeeded.
 After an interruption, the same command continues.`,
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireLocalPaths),
 	}
 	flags := addBulkFlags(command)
 	flags.addJSONFlag(command)

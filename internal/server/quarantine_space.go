@@ -111,7 +111,7 @@ func (r replacementRecord) checkPeers(ctx context.Context, pool *adminclient.Poo
 			ids, addresses = append(ids, peer.ID), append(addresses, peer.Address)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
+	ctx, cancel := pool.StartTimeout(ctx, peerCheckTimeout, addresses...)
 	defer cancel()
 	return errors.Join(pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) error {
 		sample, err := parakvv1.NewMonitoringClient(connection).SampleNode(ctx, &parakvv1.SampleNodeRequest{})

@@ -39,7 +39,7 @@ type backendSelection struct {
 // SelectBackend gives the pool a connection to a serving node behind one of endpoints, or else to a responding one. Each
 // endpoint may be a load balancer or a host name with a failed node. It leaves the report of a failure to the next call.
 func (p *Pool) SelectBackend(ctx context.Context, endpoints []string) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := p.StartTimeout(ctx, callTimeout, endpoints...)
 	defer cancel()
 	var group sync.WaitGroup
 	for _, endpoint := range endpoints {

@@ -96,6 +96,13 @@ func (p *Pool) GetConnection(address string) (*grpc.ClientConn, error) {
 	return connection, err
 }
 
+// StartTimeout is context.WithTimeout for calls to addresses. The timeout starts once their host
+// names have been looked up, so that a slow name server does not count as a silent node.
+func (p *Pool) StartTimeout(ctx context.Context, timeout time.Duration, addresses ...string) (context.Context, context.CancelFunc) {
+	tcpdial.WaitForNames(ctx, p.resolver, addresses...)
+	return context.WithTimeout(ctx, timeout)
+}
+
 // createConnection passes addressIndex to tcpdial.DialFromIndex.
 func (p *Pool) createConnection(address string, addressIndex int) (*grpc.ClientConn, error) {
 	options := append(certs.NewDialOptions(p.getTLSConfig, p.Credentials), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
@@ -104,7 +111,7 @@ func (p *Pool) createConnection(address string, addressIndex int) (*grpc.ClientC
 		}
 		return tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: p.resolver}, address, addressIndex)
 	}))
-	connection, err := grpc.NewClient("passthrough:///"+address,
+	connection, err := grpc.NewClient(tcpdial.FormatGRPCTarget(address),
 		append(options, grpc.WithChainUnaryInterceptor(p.attachClusterID),
 			grpc.WithConnectParams(connectParameters), grpc.WithKeepaliveParams(keepaliveParameters), grpc.WithNoProxy())...)
 	if err != nil {

@@ -22,7 +22,7 @@ type NodeStatus struct {
 
 // GetStatuses returns the status of each node, in the order of addresses.
 func (p *Pool) GetStatuses(ctx context.Context, addresses []string) []NodeStatus {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := p.StartTimeout(ctx, callTimeout, addresses...)
 	defer cancel()
 	statuses := make([]NodeStatus, len(addresses))
 	for index, err := range p.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
@@ -36,7 +36,7 @@ func (p *Pool) GetStatuses(ctx context.Context, addresses []string) []NodeStatus
 
 // CheckHealth returns an error unless every node accepts client requests.
 func (p *Pool) CheckHealth(ctx context.Context, addresses []string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := p.StartTimeout(ctx, callTimeout, addresses...)
 	defer cancel()
 	return errors.Join(p.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
 		response, err := healthv1.NewHealthClient(connection).Check(ctx, &healthv1.HealthCheckRequest{})
@@ -49,7 +49,7 @@ func (p *Pool) CheckHealth(ctx context.Context, addresses []string) error {
 
 // DescribeCluster returns the first successful response to GetCluster, and binds the pool to that cluster.
 func (p *Pool) DescribeCluster(ctx context.Context, addresses []string) (*parakvv1.GetClusterResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := p.StartTimeout(ctx, callTimeout, addresses...)
 	defer cancel()
 	responses := make(chan *parakvv1.GetClusterResponse, len(addresses))
 	failures := p.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {

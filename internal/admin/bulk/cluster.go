@@ -119,7 +119,7 @@ func (c *Cluster) discoverNodes(ctx context.Context) error {
 
 // describeEndpoints retries until an endpoint responds, or for Client.RequestTimeout. The description of a failed endpoint is nil.
 func (c *Cluster) describeEndpoints(ctx context.Context) ([]*parakvv1.GetClusterResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(c.Client.RequestTimeout, nodeTimeout))
+	ctx, cancel := c.Pool.StartTimeout(ctx, max(c.Client.RequestTimeout, nodeTimeout), c.Client.Endpoints...)
 	defer cancel()
 	descriptions := make([]*parakvv1.GetClusterResponse, len(c.Client.Endpoints))
 	for {
@@ -142,10 +142,10 @@ func (c *Cluster) describeEndpoints(ctx context.Context) ([]*parakvv1.GetCluster
 
 // discoverAddedNodes lets a job outlive the nodes that it started with.
 func (c *Cluster) discoverAddedNodes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
 	address := c.listAddresses()[0]
 	var description *parakvv1.GetClusterResponse
+	ctx, cancel := c.Pool.StartTimeout(ctx, nodeTimeout, address)
+	defer cancel()
 	err := c.Pool.CallNode(address, func(connection *grpc.ClientConn) (err error) {
 		description, err = parakvv1.NewKeyValueClient(connection).GetCluster(ctx, &parakvv1.GetClusterRequest{})
 		return err

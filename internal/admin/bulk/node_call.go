@@ -48,7 +48,7 @@ func (c *Cluster) callNode(ctx context.Context, timeout time.Duration, address s
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := c.Pool.StartTimeout(ctx, timeout, address)
 	defer cancel()
 	return call(ctx, parakvv1.NewBulkClient(connection))
 }

@@ -144,7 +144,7 @@ func listAddresses(members []*parakvv1.NodeAddress) []string {
 }
 
 func sampleNodes(ctx context.Context, pool *adminclient.Pool, members []*parakvv1.NodeAddress, window time.Duration) []nodeSample {
-	ctx, cancel := context.WithTimeout(ctx, window+callTimeout)
+	ctx, cancel := pool.StartTimeout(ctx, window+callTimeout, listAddresses(members)...)
 	defer cancel()
 	samples := make([]nodeSample, len(members))
 	request := &parakvv1.SampleNodeRequest{WindowMicroseconds: uint64(window.Microseconds())}
@@ -164,7 +164,7 @@ func callFirst[Response any](ctx context.Context, pool *adminclient.Pool, addres
 	err = errNodesUnreachable
 	for _, address := range addresses {
 		err = pool.CallNode(address, func(connection *grpc.ClientConn) (err error) {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
+			ctx, cancel := pool.StartTimeout(ctx, timeout, address)
 			defer cancel()
 			response, err = call(ctx, parakvv1.NewMonitoringClient(connection))
 			return err

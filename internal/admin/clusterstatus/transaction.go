@@ -96,7 +96,7 @@ func readRecord(ctx context.Context, pool *adminclient.Pool, addresses, endpoint
 
 // addLocks returns the addresses of the members that responded.
 func (t *Transaction) addLocks(ctx context.Context, pool *adminclient.Pool, members []*parakvv1.NodeAddress, transactionID []byte) (addresses []string) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := pool.StartTimeout(ctx, callTimeout, listAddresses(members)...)
 	defer cancel()
 	responses := make([]*parakvv1.ListLocksResponse, len(members))
 	for index, err := range pool.CallEach(listAddresses(members), func(index int, connection *grpc.ClientConn) (err error) {

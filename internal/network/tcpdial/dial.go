@@ -1,20 +1,20 @@
-// Package tcpdial connects to a host name of which some addresses may drop packets.
+// Package tcpdial connects to a host name whose name server may be slow or down, and
+// of which some addresses may drop packets. Any goroutine may call its functions.
 package tcpdial
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
 	"time"
-
-	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
 // fallbackDelay equals net.Dialer's delay between IPv6 and IPv4.
 const fallbackDelay = 300 * time.Millisecond
 
-// DialAnyAddress is dialer.DialContext, which waits at least 2 s for each address of a name. After
-// fallbackDelay, it also dials all of them at once, and returns the first connection.
+// DialAnyAddress dials the first address of a name. If that fails or takes fallbackDelay, it dials
+// all others at once, and returns the first connection. dialer.Timeout does not include the lookup.
 func DialAnyAddress(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	return DialFromIndex(ctx, dialer, address, 0)
 }
@@ -22,47 +22,55 @@ func DialAnyAddress(ctx context.Context, dialer *net.Dialer, address string) (ne
 // DialFromIndex is DialAnyAddress, but starts with the name's address at addressIndex, modulo their count.
 // A paused node accepts connections, so only the caller can notice it, and then passes the next index.
 func DialFromIndex(ctx context.Context, dialer *net.Dialer, address string, addressIndex int) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := lookUpHost(ctx, dialer.Resolver, host)
+	if err != nil {
+		return nil, err
+	}
+	if addressIndex > 0 {
+		slices.Sort(ips) // A DNS server that rotates its answers could cancel out addressIndex.
+		first := addressIndex % len(ips)
+		ips[0], ips[first] = ips[first], ips[0]
+	}
+	return dialWithFallback(ctx, dialer, ips, port)
+}
+
+func dialWithFallback(ctx context.Context, dialer *net.Dialer, ips []string, port string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sockets, failure := make(chan net.Conn), make(chan error, 1)
-	offerSocket := func(target string) error {
-		socket, err := dialer.DialContext(ctx, "tcp", target)
+	sockets, failures := make(chan net.Conn), make(chan error, len(ips))
+	offerSocket := func(ip string) {
+		socket, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
 		if err != nil {
-			return err
+			failures <- err
+			return
 		}
 		select {
 		case sockets <- socket:
 		case <-ctx.Done():
 			socket.Close()
+			failures <- ctx.Err()
 		}
-		return ctx.Err()
 	}
-	host, port, _ := net.SplitHostPort(address)
-	go func() {
-		if addressIndex > 0 {
-			if ips, _ := dialer.Resolver.LookupHost(ctx, host); len(ips) > 1 {
-				slices.Sort(ips) // A DNS server that rotates its answers could cancel out addressIndex.
-				if offerSocket(net.JoinHostPort(ips[addressIndex%len(ips)], port)) == nil {
-					return
-				}
-			}
+	go offerSocket(ips[0])
+	fallbackIPs, fallbackDue := ips[1:], time.After(fallbackDelay)
+	var firstFailure error
+	for failureCount := 0; failureCount < len(ips); {
+		select {
+		case socket := <-sockets:
+			return socket, nil
+		case err := <-failures:
+			firstFailure = cmp.Or(firstFailure, err)
+			failureCount++
+		case <-fallbackDue:
 		}
-		failure <- offerSocket(address)
-	}()
-	go func() {
-		if timers.SleepFor(ctx, fallbackDelay) != nil {
-			return
+		for _, ip := range fallbackIPs {
+			go offerSocket(ip)
 		}
-		if ips, _ := dialer.Resolver.LookupHost(ctx, host); len(ips) > 1 {
-			for _, ip := range ips {
-				go func() { _ = offerSocket(net.JoinHostPort(ip, port)) }()
-			}
-		}
-	}()
-	select {
-	case socket := <-sockets:
-		return socket, nil
-	case err := <-failure:
-		return nil, err
+		fallbackIPs = nil
 	}
+	return nil, firstFailure
 }

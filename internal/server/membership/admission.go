@@ -100,7 +100,7 @@ func (m *Member) findInitializedNode(ctx context.Context, pool *adminclient.Pool
 }
 
 func (m *Member) requestAdmission(ctx context.Context, pool *adminclient.Pool, address string) (Admission, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	ctx, cancel := pool.StartTimeout(ctx, joinTimeout, address)
 	defer cancel()
 	connection, err := pool.GetConnection(address)
 	if err != nil {

@@ -133,7 +133,7 @@ func (m *Member) checkDuplicates(ctx context.Context, pool *adminclient.Pool, no
 	if getRegisteredAddress(node) == m.config.Address {
 		timeout = restartProbeTimeout
 	}
-	contactCtx, cancel := context.WithTimeout(ctx, timeout)
+	contactCtx, cancel := pool.StartTimeout(ctx, timeout, append(m.listContactAddresses(node), addresses...)...)
 	defer cancel()
 	d := node.GetDirectory()
 	contacts, _ := m.sendProbes(contactCtx, pool, m.listContactAddresses(node),

@@ -107,7 +107,7 @@ func (m *Member) endAttempt() {
 }
 
 func reserveAll(ctx context.Context, pool *adminclient.Pool, addresses []string, request *parakvv1.ReserveRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, reserveTimeout)
+	ctx, cancel := pool.StartTimeout(ctx, reserveTimeout, addresses...)
 	defer cancel()
 	for _, err := range pool.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
 		_, err := parakvv1.NewMembershipClient(connection).Reserve(ctx, request)

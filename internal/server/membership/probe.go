@@ -73,7 +73,7 @@ func (m *Member) probeAll(ctx context.Context, pool *adminclient.Pool, addresses
 
 // sendProbes returns a response or an error for each address.
 func (m *Member) sendProbes(ctx context.Context, pool *adminclient.Pool, addresses []string, request *parakvv1.ProbeRequest) ([]*parakvv1.ProbeResponse, []error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := pool.StartTimeout(ctx, probeTimeout, addresses...)
 	defer cancel()
 	responses := make([]*parakvv1.ProbeResponse, len(addresses))
 	failures := pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
