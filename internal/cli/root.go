@@ -90,6 +90,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newStatusCommand(),
 		newInspectCommand(),
+		newTransactionCommand(),
 		newVersionCommand(),
 		newNodeCommand(),
 		newPlacementCommand(),

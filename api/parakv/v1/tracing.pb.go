@@ -27,6 +27,7 @@ type TraceStage int32
 
 const (
 	// Time that no other stage explains, such as the wait for a relayed, repeated or missing result.
+	// buf:lint:ignore ENUM_ZERO_VALUE_SUFFIX
 	TraceStage_TRACE_STAGE_UNATTRIBUTED TraceStage = 0
 	// The Go client queues the commit until it writes it. Zero in a node's response.
 	TraceStage_TRACE_STAGE_CLIENT_SEND TraceStage = 1

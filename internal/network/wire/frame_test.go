@@ -104,7 +104,7 @@ func TestRaftMessageKeepsItsFieldsThroughTheLibraryType(t *testing.T) {
 		converted := &Raft{}
 		converted.SetRaftMessage(original.ToRaftMessage())
 		converted.Epoch, converted.MatchedIndex, converted.Lag, converted.IsLogOnly = original.Epoch, original.MatchedIndex, original.Lag, original.IsLogOnly
-	converted.AppendTiming = original.AppendTiming
+		converted.AppendTiming = original.AppendTiming
 		converted.WithheldIndex = original.WithheldIndex
 		if !reflect.DeepEqual(converted, &original) {
 			t.Fatalf("converted=%+v, expected %+v", converted, &original)

@@ -69,7 +69,8 @@ func (r *Replica) sendDirectAcks(syncedIndex uint64) {
 		for _, id := range slices.Compact([]kv.ReplicaID{local, fastest}) {
 			if id != 0 && start < end {
 				// The copies and the originals take different paths from here.
-				copies := append(l.message.Acknowledgements[:0], zone.acknowledgements[start:end]...)
+				copies := l.message.Acknowledgements[:0]
+				copies = append(copies, zone.acknowledgements[start:end]...)
 				r.traceSync(copies, r.context.SyncedAt)
 				l.message = wire.DirectAck{To: id, Term: r.term, Index: zone.entryIndexes[end-1], Acknowledgements: copies}
 				r.send(id, &l.message)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 )
 
 // contentSecurityPolicy permits no script and no request, so that even a key that
@@ -32,6 +33,8 @@ type page struct {
 	*clusterstatus.Report
 	Zones       []zone
 	CollectedAt time.Time
+	// Slow is nil if no node has listed its slow transactions.
+	Slow *clusterstatus.SlowTransactions
 	// Error is set instead of Report.
 	Error error
 }
@@ -61,6 +64,10 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	content, statusCode := page{Report: report.(*clusterstatus.Report), CollectedAt: time.Now().UTC(), Error: err}, http.StatusServiceUnavailable
 	if err == nil {
 		content.Zones, statusCode = groupByZone(content.Nodes), http.StatusOK
+		slow, _, _ := h.collections.Do("slow", func() (any, error) {
+			return clusterstatus.ListSlowTransactions(context.WithoutCancel(request.Context()), h.pool, []string{h.address}, clusterstatus.MaxListLength, tracing.Retention)
+		})
+		content.Slow = slow.(*clusterstatus.SlowTransactions)
 	}
 	var body bytes.Buffer
 	if err := pageTemplate.Execute(&body, content); err != nil {

@@ -82,13 +82,13 @@ func (t *transaction) tracePrepareResult(result *wire.PrepareResult) {
 func (t *transaction) traceStepEnd(s *step) {
 	if s.isCommit && t.failure == nil && !t.isClientDone {
 		t.finishTrace()
-		stages := append(t.responses.commit.StageMicroseconds[:0], t.trace.Microseconds[:]...)
+		response := &t.responses.commit
+		response.StageMicroseconds = append(response.StageMicroseconds[:0], t.trace.Microseconds[:]...)
 		if t.beforeCommit != nil {
 			for stage, microseconds := range t.beforeCommit {
-				stages[stage] -= microseconds
+				response.StageMicroseconds[stage] -= microseconds
 			}
 		}
-		t.responses.commit.StageMicroseconds = stages
 		return
 	}
 	t.beginStage(tracing.ClientIdle)
