@@ -14,7 +14,7 @@ func (m *model) getPendingDelta(delta amount) amount {
 func (s *system) isAcceptable(o operation) bool {
 	proposedLow := s.low + min(o.delta, 0)
 	for _, a := range s.adds {
-		if floor := a.minimum + min(a.delta, 0); a.phase == phasePending && proposedLow < floor && s.hasRule(respectPendingBounds) {
+		if floor := a.minimum + min(a.delta, 0); a.isUndecided() && o.delta < 0 && proposedLow < floor && s.hasRule(respectPendingBounds) {
 			return false
 		}
 	}
@@ -53,6 +53,7 @@ func (s system) resolveAdd(index int, steps *stepList) {
 	if a.phase != phasePending {
 		return
 	}
+	s.forgetCommit(a)
 	s.low -= s.getPendingDelta(a.delta)
 	if a.commitTimestamp == 0 {
 		*a = add{}

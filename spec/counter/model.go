@@ -9,6 +9,7 @@ import (
 const (
 	boundsHold    search.Property = "in commit timestamp order, every add finds at least its minimum"
 	exactSnapshot search.Property = "a read returns the sum of the adds that commit at or below its timestamp"
+	exactDecline  search.Property = "a decline reports the exact value, at or above every commit that was acknowledged before its debit arrived"
 )
 
 // model implements search.Model.
@@ -18,7 +19,9 @@ type model struct {
 	operations    []operation
 	addCount      int
 	lastTimestamp timestamp
-	omittedRule   rule
+	// hasDeclines adds the steps of decline.go.
+	hasDeclines bool
+	omittedRule rule
 }
 
 // system is a state with its model. A step copies a system and changes the copy.
@@ -42,6 +45,9 @@ func (m *model) ListSteps(current state, steps *stepList) {
 	for index := range m.addCount {
 		s.resolveAdd(index, steps)
 	}
+	if m.hasDeclines {
+		s.listDeclineSteps(steps)
+	}
 	if index := slices.Index(s.adds[:m.addCount], add{}); index >= 0 {
 		for _, o := range m.operations {
 			s.acceptAdd(index, o, steps)
@@ -60,6 +66,9 @@ func (m *model) FindViolation(current state) search.Property {
 		if value, isServed := s.readValue(at); isServed && value != s.sumCommitted(at) {
 			return exactSnapshot
 		}
+	}
+	if at, value, isFound := s.findDeclineSnapshot(); isFound && (at < s.acknowledged || value != s.sumCommitted(at)) {
+		return exactDecline
 	}
 	return ""
 }

@@ -13,7 +13,7 @@ const noMinimum = math.MinInt8 / 2
 
 // ledger has a credit, two debits that must not overdraw, and an unbounded debit.
 var ledger = model{
-	initialValue: 2, addCount: 3, lastTimestamp: 6,
+	initialValue: 2, addCount: 3, lastTimestamp: 6, hasDeclines: true,
 	operations: []operation{{delta: 2, minimum: noMinimum}, {delta: -1, minimum: 1}, {delta: -2, minimum: 2}, {delta: -1, minimum: noMinimum}},
 }
 
@@ -25,7 +25,7 @@ func TestPropertiesHold(t *testing.T) {
 func TestPropertiesHoldWithLargeBounds(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	large := ledger
-	large.addCount, large.lastTimestamp = maxAddCount, maxTimestamp
+	large.addCount, large.lastTimestamp, large.hasDeclines = maxAddCount, maxTimestamp, false
 	modeltest.RequireNoViolation(t, &large)
 }
 
@@ -39,6 +39,9 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		respectPendingBounds:            {"respectPendingBounds", boundsHold},
 		observeCommitTimestamp:          {"observeCommitTimestamp", boundsHold},
 		blockReadOnPendingAdd:           {"blockReadOnPendingAdd", exactSnapshot},
+		observeKnownCommit:              {"observeKnownCommit", boundsHold},
+		declineBelowUndecidedAdds:       {"declineBelowUndecidedAdds", exactDecline},
+		declineAboveEarlierCommits:      {"declineAboveEarlierCommits", exactDecline},
 		storeBelowPendingLockTimestamps: {"storeBelowPendingStamps", exactSnapshot},
 	}
 	for omitted := noRule + 1; omitted < ruleCount; omitted++ {

@@ -12,6 +12,9 @@ const (
 	respectPendingBounds
 	observeCommitTimestamp
 	blockReadOnPendingAdd
+	observeKnownCommit
+	declineBelowUndecidedAdds
+	declineAboveEarlierCommits
 
 	// Replicated state.
 	storeBelowPendingLockTimestamps

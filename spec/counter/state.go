@@ -31,8 +31,10 @@ type add struct {
 	phase         phase
 	lockTimestamp timestamp
 	// commitTimestamp is chosen at acceptance, and the leaseholder learns it at
-	// resolution. It is zero if the add will abort.
+	// resolution or earlier. It is zero if the add will abort.
 	commitTimestamp timestamp
+	// isKnown is set while the add is pending and the leaseholder knows its commit.
+	isKnown bool
 }
 
 type version struct {
@@ -43,7 +45,11 @@ type version struct {
 type state struct {
 	adds  [maxAddCount]add
 	clock timestamp
-	// low mirrors locktable.bounds.low.
+	// arrival is the clock at the arrival of a debit that may be declined, if hasArrived is set. acknowledged
+	// is the highest commit timestamp that a client can have received by then.
+	arrival, acknowledged timestamp
+	hasArrived            bool
+	// low mirrors the first result of locktable.bounds.getRange.
 	low amount
 	// base is the sum that was stored last, and versions the store, indexed by timestamp.
 	base     amount

@@ -3,6 +3,7 @@ package history
 import (
 	"math"
 	"math/big"
+	"slices"
 	"time"
 )
 
@@ -28,7 +29,7 @@ func (s *deltaSums) addDelta(delta int64) {
 	sum.Add(sum, big.NewInt(delta))
 }
 
-// checkBalances bounds each read of an account without using timestamps: it
+// checkBalances bounds each read and decline of an account without using timestamps: it
 // includes every add acknowledged before it began, and none invoked after it
 // completed. With no concurrent add the bounds are equal, so the check is exact.
 func (c *checker) checkBalances() {
@@ -44,26 +45,36 @@ func (c *checker) checkBalances() {
 	}
 	for _, t := range c.transactions {
 		for key, row := range c.walkFreshRows(t) {
-			a := accounts[key]
-			if a == nil {
-				continue
+			if a := accounts[key]; a != nil {
+				c.addBalanceCheck(&events, t, a, row.read.Invoked, row.read.Completed, row.Key, row.getContent())
 			}
-			var lowest, highest big.Int
-			events.addAction(row.read.Invoked, phaseInvocation, func() {
-				lowest.Set(&a.acknowledged.credits)
-				highest.Set(&a.acknowledged.debits)
-			})
-			events.addAction(row.read.Completed, phaseCompletion, func() {
-				lowest.Add(&lowest, &a.invoked.debits)
-				highest.Add(&highest, &a.invoked.credits)
-				balance, isInteger := parseBalance(row.getContent())
-				if value := big.NewInt(balance); !isInteger || value.Cmp(&lowest) < 0 || value.Cmp(&highest) > 0 {
-					c.addViolation(KindBalance, t, "read key=%q value=%v, expected %v to %v", row.Key, row.getContent(), &lowest, &highest)
-				}
-			})
+		}
+		// A decline reads the balance, unless an earlier operation of its transaction has changed that.
+		if failed := t.FailedCondition; failed != nil {
+			key := t.operationKeys[failed.OperationIndex]
+			if a := accounts[key]; a != nil && slices.Index(t.operationKeys, key) == failed.OperationIndex {
+				c.addBalanceCheck(&events, t, a, t.Invoked, t.Completed, c.keys.sorted[key], content{failed.Value, failed.Exists})
+			}
 		}
 	}
 	events.runActions()
+}
+
+// addBalanceCheck bounds the value of key that t has read between invoked and completed.
+func (c *checker) addBalanceCheck(events *timeline, t *transaction, a *account, invoked, completed time.Duration, key string, read content) {
+	var lowest, highest big.Int
+	events.addAction(invoked, phaseInvocation, func() {
+		lowest.Set(&a.acknowledged.credits)
+		highest.Set(&a.acknowledged.debits)
+	})
+	events.addAction(completed, phaseCompletion, func() {
+		lowest.Add(&lowest, &a.invoked.debits)
+		highest.Add(&highest, &a.invoked.credits)
+		balance, isInteger := parseBalance(read)
+		if value := big.NewInt(balance); !isInteger || value.Cmp(&lowest) < 0 || value.Cmp(&highest) > 0 {
+			c.addViolation(KindBalance, t, "read key=%q value=%v, expected %v to %v", key, read, &lowest, &highest)
+		}
+	})
 }
 
 // findAccounts returns, by key index, the keys that are written only by adds, apart from one

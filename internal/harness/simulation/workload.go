@@ -39,7 +39,7 @@ func formatKey(partition int, kind keyKind, number int) string {
 }
 
 var actionsByName = map[string]func(*client){
-	"transfer":    func(c *client) { c.commitBatch(c.generateTransfer()) },
+	"transfer":    (*client).commitTransfers,
 	"mixed_batch": func(c *client) { c.commitBatch(c.generateOperations(c.sampleOperationCount())) },
 	"append":      (*client).appendWithCondition,
 	"interactive": (*client).runInteractive,

@@ -140,7 +140,7 @@ func (c *Coordinator) raiseClocks(timestamp hlc.Timestamp, listGroups func() []k
 	c.context.Clock.Observe(timestamp) // Each frame's header carries the clock.
 	r := &clockRaise{Coordinator: c, listGroups: listGroups, done: done}
 	for _, group := range listGroups() {
-		r.provenAt = max(r.provenAt, c.context.Liveness.GetLeaseTimeAbove(c.context.Directory.Groups[group].Replicas[:], timestamp))
+		r.provenAt = max(r.provenAt, c.context.Liveness.GetLeaseTimeAbove(c.context.Directory.Groups[group].Replicas, timestamp))
 	}
 	r.deadline = min(deadline, r.provenAt)
 	r.sendRequests()

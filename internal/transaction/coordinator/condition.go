@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"slices"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -36,11 +37,34 @@ func (t *transaction) confirmCondition(key []byte, unconfirmed *parakvv1.Error) 
 	c := &conditionCheck{transaction: t, rejectedKey: key, unconfirmed: unconfirmed, checkedOperations: t.operations[:operationCount]}
 	c.mayAwaitInsertion = t.keys[t.getOrCreateKeyIndex(key)].write.Requires&kv.RequireAbsent != 0
 	c.buildRequest()
-	if known := t.abortCause.keyRead; known.versions != nil && len(t.readSpans) == 0 && len(c.request.Keys) == 1 && bytes.Equal(c.request.Keys[0], key) {
-		c.validateEarlierReads(known)
+	position := slices.IndexFunc(c.request.Keys, func(other []byte) bool { return bytes.Equal(other, key) })
+	if known := t.abortCause.keyRead; known.versions != nil && len(t.readSpans) == 0 && position >= 0 {
+		c.completeSnapshot(known, position)
 	} else {
 		c.readSnapshot()
 	}
+}
+
+// completeSnapshot adds the other keys to the rejection's read of the key at position, unless one has changed since.
+// A second read of a busy balance would often find new money, and so turn a decline into a conflict.
+func (c *conditionCheck) completeSnapshot(known keyReadResult, position int) {
+	if len(c.request.Keys) == 1 {
+		c.validateEarlierReads(known)
+		return
+	}
+	version, others := known.versions[0], c.request
+	version.Value = bytes.Clone(version.Value)
+	others.Keys = slices.Delete(slices.Clone(others.Keys), position, position+1)
+	others.MaxValueBytes = slices.Delete(slices.Clone(others.MaxValueBytes), position, position+1)
+	others.Timestamp = max(others.Timestamp, known.validThrough)
+	c.newConfirmingReader(false).readKeys(others, func(result keyReadResult) {
+		if result.validFrom > known.validThrough {
+			c.readSnapshot()
+			return
+		}
+		result.versions, result.validThrough = slices.Insert(result.versions, position, version), known.validThrough
+		c.validateEarlierReads(result)
+	})
 }
 
 // buildRequest lists the keys that were read, or whose committed state the operations depend on. It asks

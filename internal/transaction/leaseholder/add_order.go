@@ -3,7 +3,7 @@ package leaseholder
 import "github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 
 // waitForInheritedAdds blocks an add on key while one from an earlier leaseholder may have been acknowledged
-// above this node's clock; see locktable.AddOrderWindow. The wait ends with that window, so it wounds nobody.
+// above this node's clock; see locktable.AddOrderWindow.
 func (l *Leaseholder) waitForInheritedAdds(r *request, key []byte) (isBlocked bool) {
 	var blocker *locktable.Owner
 	for _, owner := range l.locks.ListInheritedAdders(r.Owner, key, r.evaluatedAt) {
@@ -14,9 +14,14 @@ func (l *Leaseholder) waitForInheritedAdds(r *request, key []byte) (isBlocked bo
 		}
 	}
 	if blocker != nil {
-		l.beginWait(r, blocker, key)
-		l.locks.Block(&r.Waiter, blocker, nil, noClaim)
-		l.locks.DropExtraClaims(&r.Waiter)
+		l.blockBriefly(r, blocker, key)
 	}
 	return blocker != nil
+}
+
+// blockBriefly is block for a wait that its caller ends after a fixed time. It cannot deadlock, so it neither claims nor wounds.
+func (l *Leaseholder) blockBriefly(r *request, blocker *locktable.Owner, key []byte) {
+	l.beginWait(r, blocker, key)
+	l.locks.Block(&r.Waiter, blocker, nil, noClaim)
+	l.locks.DropExtraClaims(&r.Waiter)
 }

@@ -2,7 +2,6 @@ package leaseholder
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -12,9 +11,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
-
-// boundClaimDelay is how long an add waits on a bound before it holds back later adds.
-const boundClaimDelay = 100 * time.Millisecond
 
 func (l *Leaseholder) handleBatch(batch *wire.PrepareBatch, caller eventloop.Caller) {
 	l.prefetchPrepares(batch)
@@ -142,23 +138,10 @@ func (l *Leaseholder) blockWrite(r *request, prepare *wire.Prepare, write *kv.Wr
 		l.askCoordinator(r, l.findParticipant(blocker.Transaction.ID), false) // The confirming read will need the outcome.
 		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
 	case l.rejectCertainConflict(r, prepare, write.Key):
-	case mode == locktable.ModeExclusive && l.isQueueFull(r, write.Key), mode == locktable.ModeAdd && l.isBoundQueueFull(r, write):
+	case mode == locktable.ModeExclusive && l.isQueueFull(r, write.Key):
 		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareQueueFull, Key: write.Key})
 	default:
 		l.block(r, blocker, write.Key, mode)
-	}
-}
-
-// blockUndecidedAdd is blockWrite for an add whose bound depends on the pending adds.
-func (l *Leaseholder) blockUndecidedAdd(r *request, prepare *wire.Prepare, write *kv.Write, blocker *locktable.Owner) {
-	switch {
-	case l.rejectCertainConflict(r, prepare, write.Key):
-	case l.isBoundQueueFull(r, write):
-		l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareQueueFull, Key: write.Key})
-	case l.Context.Now-r.arrivedAt > boundClaimDelay:
-		l.block(r, blocker, write.Key, locktable.ModeBound)
-	default:
-		l.block(r, blocker, write.Key, locktable.ModeAdd)
 	}
 }
 
@@ -175,7 +158,8 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 			if l.waitForInheritedAdds(r, write.Key) {
 				return nil, false
 			}
-			switch result, blocker := l.locks.CheckAdd(r.Owner, write); result {
+			result, blocker := l.checkAdd(r, write)
+			switch result {
 			case locktable.AddAccepted:
 				// The first pending add of a key needs a base, which a replica with row gaps cannot read.
 				if value, isKnown, unpredictable := l.locks.PredictValue(write.Key); isKnown {
@@ -185,11 +169,8 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 					return nil, false
 				}
 				continue
-			case locktable.AddRejected:
-				l.rejectPrepare(r, prepare, wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: write.Key})
-				return nil, false
-			case locktable.AddUndecided:
-				l.blockUndecidedAdd(r, prepare, write, blocker)
+			case locktable.AddRejected, locktable.AddUndecided:
+				l.refuseAdd(r, prepare, write, result, blocker)
 				return nil, false
 			case locktable.AddAlone:
 			}

@@ -83,16 +83,17 @@ func TestWaitingPrepareIsCheckedAndTimestampedAfterTheCommitOfItsBlocker(t *test
 	requireAscending(t, commitTimestamp, g.requireStatus(debit, wire.PrepareReplicated))
 }
 
-func TestDebitWaitsOnlyIfAPendingAddDecidesItsCondition(t *testing.T) {
+func TestDebitWaitsForAnOpenAddOnlyIfThatDecidesItsCondition(t *testing.T) {
 	for isCommitted, expected := range map[bool]wire.PrepareStatus{true: wire.PrepareConditionFailed, false: wire.PrepareReplicated} {
 		g := startGroup(t)
 		g.commitWrites(makePut("alice", "100"))
-		pending := g.makePrepare(makeAdd("alice", -60))
+		pending, other := g.makePrepare(makeAdd("alice", -60)), g.makePrepare(makeAdd("alice", -30))
+		pending.IsUnstaged, other.IsUnstaged = true, true
 		decision := command.MakeCommit(g.replicatePrepare(pending))
 		if !isCommitted {
 			decision = command.MakeAbort()
 		}
-		g.replicatePrepare(g.makePrepare(makeAdd("alice", -30)))
+		g.replicatePrepare(other)
 		g.requireFencedStatus(g.sendRequest(g.makePrepare(makeAdd("alice", -101))), wire.PrepareConditionFailed)
 		undecided := g.sendRequest(g.makePrepare(makeAdd("alice", -50)))
 		g.applyEntries()

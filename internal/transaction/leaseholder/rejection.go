@@ -17,9 +17,6 @@ import (
 // maxRejectedValueBytes is the largest value that a rejection carries.
 const maxRejectedValueBytes = 1 << 10
 
-// maxBoundQueueLength adds that depend on each other take about 0.3 s.
-const maxBoundQueueLength = 32
-
 // rejectPrepare replicates a fence in place of a staged Prepare. That proves to its coordinator, in the round
 // of consensus that a commit would have taken, that it cannot commit. An open transaction needs no proof.
 func (l *Leaseholder) rejectPrepare(r *request, prepare *wire.Prepare, result wire.PrepareResult) {
@@ -112,19 +109,4 @@ func (l *Leaseholder) isWaitTooLong(r *request, wait time.Duration) bool {
 		l.Context.Metrics.Count(metrics.RequestShed)
 	}
 	return isFull
-}
-
-// isBoundQueueFull reports whether a new add depends on the pending ones, on a key whose queue of adds is long and slow. The
-// limit is far below that of isQueueFull, because a queued transfer is staged, and so blocks the readers of its other keys.
-func (l *Leaseholder) isBoundQueueFull(r *request, write *kv.Write) bool {
-	boundCount := l.locks.CountClaims(write.Key, locktable.ModeBound)
-	if r.hasWaited || boundCount == 0 || boundCount+l.locks.CountClaims(write.Key, locktable.ModeAdd) < maxBoundQueueLength ||
-		l.locks.FindLockBlocker(r.Owner, write.Key, locktable.ModeAdd) != nil {
-		return false
-	}
-	result, _ := l.locks.CheckAdd(r.Owner, write)
-	if result == locktable.AddUndecided {
-		l.Context.Metrics.Count(metrics.RequestShed)
-	}
-	return result == locktable.AddUndecided
 }

@@ -8,8 +8,9 @@ import (
 )
 
 // A waiting request claims locks, and a younger request that conflicts with a claim waits behind it. Together
-// with wounds, that lets the oldest transaction always make progress. A younger request passes a claim in three cases:
+// with wounds, that lets the oldest transaction always make progress. A younger request passes a claim in four cases:
 //
+//   - Both are adds of one batch (batch.go).
 //   - Its transaction already holds the key.
 //   - The claimant waits for a stalled lock (stall.go).
 //   - It was already waiting when a transaction older than the claimant took a compatible lock. Otherwise
@@ -95,7 +96,7 @@ func (s *claimSearch) mustYield(claimant *Owner) bool {
 // findClaimant visits only the first claim of each queue. The others are younger, and wait for the same locks.
 func (s *claimSearch) findClaimant(c *contention) *Owner {
 	for mode := ModeShared; c != nil && mode <= ModeBound; mode++ {
-		if areCompatible(mode, s.mode) {
+		if areCompatible(mode, s.mode) || (mode == ModeBound && s.mode == ModeAdd && c.isInBatch(s.request)) {
 			continue
 		}
 		if claims := c.claims[mode]; len(claims) > 0 && !claims[0].IsStalled(s.now) && s.mustYield(claims[0].Owner) {

@@ -39,6 +39,7 @@ func (t *Table) MarkCommitted(owner *Owner, commitTimestamp hlc.Timestamp) (hasC
 		if l.mode != ModeAdd {
 			commit.Delta, commit.Writer = 0, owner
 		}
+		l.state.bounds.countKnownDelta(commit.Delta, 1)
 		c.commits = slices.Insert(c.commits, c.countCommits(commitTimestamp), commit)
 		t.commitCount++
 	}
@@ -110,13 +111,36 @@ func (l *lock) getMinCommitTimestamp() hlc.Timestamp {
 	return max(l.writeLockTimestamp, l.owner.minCommitTimestamp)
 }
 
-// findOldestBlocker takes constant time on average, however many adds are pending.
+// PeekReadBlocker is FindReadBlocker for a request that does not wait for the result.
+func (t *Table) PeekReadBlocker(reader *Owner, key []byte, bound hlc.Timestamp) (*Owner, hlc.Timestamp) {
+	l, lowest := t.findKey(key).findOldestBlocker(reader, bound)
+	if l != nil {
+		return l.owner, 0
+	}
+	return nil, lowest
+}
+
+// CollectUndecided makes TakeAwaited return the undecided writers of key that no request has met. The key must have a lock.
+func (t *Table) CollectUndecided(owner *Owner, key []byte) {
+	t.collectAwaited(t.findKey(key).last, owner, hlc.MaxTimestamp)
+}
+
 func (t *Table) findOldestBlocker(state *keyState, reader *Owner, bound hlc.Timestamp) (blocker *lock, lowest hlc.Timestamp) {
-	if lowest = hlc.MaxTimestamp; state == nil {
+	blocker, lowest = state.findOldestBlocker(reader, bound)
+	if blocker != nil {
+		t.collectAwaited(blocker, reader, bound)
+	}
+	return blocker, lowest
+}
+
+// findOldestBlocker takes constant time on average, however many adds are pending.
+func (s *keyState) findOldestBlocker(reader *Owner, bound hlc.Timestamp) (blocker *lock, lowest hlc.Timestamp) {
+	lowest = hlc.MaxTimestamp
+	if s == nil {
 		return nil, lowest
 	}
 	// The lock timestamps of the undecided writes ascend, but a raised commit timestamp may exceed the later ones.
-	for l := state.skipCommitted(); l != nil && blocker == nil; l = l.next {
+	for l := s.skipCommitted(); l != nil && blocker == nil; l = l.next {
 		if !l.isUndecidedWrite(reader) {
 			continue
 		}
@@ -125,9 +149,6 @@ func (t *Table) findOldestBlocker(state *keyState, reader *Owner, bound hlc.Time
 		} else if l.writeLockTimestamp >= lowest {
 			return nil, lowest
 		}
-	}
-	if blocker != nil {
-		t.collectAwaited(blocker, reader, bound)
 	}
 	return blocker, lowest
 }

@@ -38,6 +38,8 @@ type Waiter struct {
 type contention struct {
 	// claims are those of the requests that this key blocks, and extraClaims those of ClaimKey.
 	claims, extraClaims claimQueues
+	// batchStartedAt is the start of the latest batch of adds, or zero.
+	batchStartedAt hlc.Timestamp
 	// reads ascend by their bounds.
 	reads []*Waiter
 	// commits ascend by timestamp. lastCommitted is nil, or ends a prefix of committed holders.

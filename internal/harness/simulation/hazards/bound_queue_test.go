@@ -1,12 +1,10 @@
 package hazards
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // Three debits of alice wait for the failover of bob's group. Each later debit depends on their outcomes.
@@ -26,9 +24,5 @@ func TestDebitsOfANearlyEmptyAccountWaitForAFailoverOfAnotherGroup(t *testing.T)
 		requireBelow(s, "read_latency", read.Completed-read.Submitted, time.Second)
 	}
 	s.stopStreams(time.Second, debits, credits)
-	var err error
-	if count := debits.failures[parakvv1.ErrorReason_ERROR_REASON_OVERLOADED]; count > 0 {
-		err = fmt.Errorf("overloaded_count=%d of %d debits, expected 0", count, debits.startedCount)
-	}
-	testcheck.ExpectFailure(t, "A failover can refuse the debits of a busy, nearly empty account", err)
+	requireEqual(s, "overloaded_count", debits.failures[parakvv1.ErrorReason_ERROR_REASON_OVERLOADED], 0)
 }

@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -65,10 +66,19 @@ func TestSnapshotIncludesAnUnresolvedCommitThatAHandoverMoves(t *testing.T) {
 	requireBelow(s, "commit_timestamp", commitTimestamp, hlc.Timestamp(snapshot.awaitSuccess().GetOpenSnapshot().ReadTimestamp))
 }
 
-// The second round of the confirming read is at the timestamp of the latest commit of bobSavings, which is above the later lock on alice.
 func TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan(t *testing.T) {
 	s := startScript(t)
-	s.commitBatch(makePut(bobSavings, "1"), makePut(batch, "0"), makePut(carol, "0"))
+	s.requireSuccess(s.checkDeclineBesideLaterLock("1"))
+}
+
+// A rejection does not carry a large value. The second round of the confirming read is then at the timestamp
+// of the latest commit of bobSavings, which is above the later lock on alice.
+func TestBatchDeclinedForALargeValueIgnoresLaterLocks(t *testing.T) {
+	testcheck.ExpectFailure(t, "A contended batch can take over a second during handovers", startScript(t).checkDeclineBesideLaterLock(strings.Repeat("1", 2<<10)))
+}
+
+func (s *script) checkDeclineBesideLaterLock(existingValue string) error {
+	s.commitBatch(makePut(bobSavings, existingValue), makePut(batch, "0"), makePut(carol, "0"))
 	s.waitUntilConverged()
 	earlierReplies := s.holdMessages(messages{class: prepareReplies, to: s.coordinator})
 	earlier := s.submitBatch(s.coordinator, makeAdd(bob, 1), makeAdd(carol, 1))
@@ -90,7 +100,7 @@ func TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan(t *testing.T)
 	}
 	laterReplies.releaseMessages()
 	declined.requireError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED)
-	testcheck.ExpectFailure(t, "A contended batch can take over a second during handovers", violation)
+	return violation
 }
 
 func TestWaitingReadIgnoresLaterLocksAfterALeaseMove(t *testing.T) {

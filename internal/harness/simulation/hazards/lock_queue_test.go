@@ -8,7 +8,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-func TestExcessAddsThatWaitOnABoundAreRefusedEarly(t *testing.T) {
+func TestTransfersBetweenTwoNearlyEmptyAccountsAreAllDecided(t *testing.T) {
 	const maxLatency = 1500 * time.Millisecond
 	s := startScript(t)
 	s.commitBatch(makePut(alice, "2"), makePut(bob, "2"))
@@ -20,7 +20,7 @@ func TestExcessAddsThatWaitOnABoundAreRefusedEarly(t *testing.T) {
 		requireBelow(s, "read_latency", read.Completed-read.Submitted, maxLatency)
 	}
 	s.stopStreams(maxLatency, forth, back)
-	requireEqual(s, "has_refusals", forth.failures[parakvv1.ErrorReason_ERROR_REASON_OVERLOADED] > 0, true)
+	requireEqual(s, "overloaded_count", forth.failures[parakvv1.ErrorReason_ERROR_REASON_OVERLOADED], 0)
 	requireEqual(s, "timeout_count", forth.failures[reasonUnavailable]+back.failures[reasonUnavailable], 0)
 }
 

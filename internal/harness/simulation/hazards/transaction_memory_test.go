@@ -113,6 +113,7 @@ func TestConfirmingReadsCountAgainstTheBudgetOfTheirCoordinator(t *testing.T) {
 	for _, put := range puts {
 		conditions = append(conditions, makeCheckExists(string(put.Key)))
 	}
+	conditions[keyCount-1] = makeCheckExists(bob) // The rejected key itself is not read again.
 	conditions = append(conditions, makeCheckExists(absentKey))
 	held := s.holdMessages(messages{class: reads, key: absentKey})
 	var batches []*transaction
