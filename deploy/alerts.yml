@@ -129,6 +129,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corrupt tables on its disk."
 
+      - alert: ParakvReplicasDiffer
+        expr: parakv_differing_groups{job="parakv"} > 0 or parakv_routes_differ{job="parakv"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas or routes that differ. Run `parakv verify`."
+
+      - alert: ParakvDifferenceRepaired
+        expr: parakv_events_total{job="parakv", event=~"row_repaired|route_repaired"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} repaired rows or routes. Earlier reads of those keys may have been wrong."
+
       - alert: ParakvCertificateExpiring
         expr: parakv_certificate_expiry_timestamp_seconds{job="parakv"} - time() < 14 * 86400
         labels: {severity: warning}

@@ -50,6 +50,8 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="data_quarantined"}', values: 1x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="table_repaired"}', values: 1x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="row_repaired"}', values: 1x60}
+      - {series: 'parakv_differing_groups{job="parakv", instance="a"}', values: 1x60}
       - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 86400x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.1"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="+Inf"}', values: 0+100x60}
@@ -80,6 +82,8 @@ tests:
           - {labels: '{alertname="ParakvElectionsFrequent"}', value: 1}
           - {labels: '{alertname="ParakvDataQuarantined"}', value: 1}
           - {labels: '{alertname="ParakvDiskCorruption"}', value: 1}
+          - {labels: '{alertname="ParakvReplicasDiffer"}', value: 1}
+          - {labels: '{alertname="ParakvDifferenceRepaired"}', value: 1}
           - {labels: '{alertname="ParakvCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ParakvStoreBacklog"}', value: 1}
           - {labels: '{alertname="ParakvWriteStalls"}', value: 1}

@@ -7,7 +7,7 @@ Afterwards no zone had those rows, and the second comparison found no difference
 
 **Cause.** The procedure decided by majority, although each copy of a replica inherits its defect.
 
-**Fix.** [It](../docs/operations.md#compare-the-zones) empties no node. It pauses placement, saves each zone's rows with their commit timestamps, and writes the newest row of each differing key again.
+**Fix.** The procedure, since replaced by [online verification](online-verification.md), empties no node. It pauses placement, saves each zone's rows with their commit timestamps, and writes the newest row of each differing key again.
 
 | Rejected | Why |
 |---|---|

@@ -94,6 +94,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 		newNodeCommand(),
 		newPlacementCommand(),
+		newVerifyCommand(),
 		newSettingsCommand(),
 		newUpgradeCommand(),
 		newInitCommand(),

@@ -112,6 +112,7 @@ func printStatusSummary(table io.Writer, report *clusterstatus.Report) {
 	fmt.Fprintf(table, "Nodes:\t%d, %d unreachable\n", report.NodeCount, report.NodeCount-report.ReachableNodeCount)
 	fmt.Fprintf(table, "Ranges:\t%d in %d groups, %d unavailable, %d under-replicated\n",
 		report.RangeCount, report.GroupCount, report.UnleasedRangeCount, report.UnderReplicatedRangeCount)
+	fmt.Fprintf(table, "Verification:\t%s\n", report.Verification)
 	fmt.Fprintf(table, "Locks:\t%d, and %d staging records\n", report.LockCount, report.StagingRecordCount)
 	fmt.Fprintf(table, "Recoveries:\t%d since the nodes started: %d committed, %d aborted\n",
 		report.Recoveries.CountAll(), report.Recoveries.CommittedCount, report.Recoveries.AbortedCount)

@@ -34,6 +34,7 @@ func (n *Node) CollectStatus(done func(*parakvv1.GetNodeStatusResponse)) {
 			StagingRecordCountsByCoordinator: map[uint32]uint64{},
 			EventCounts:                      n.config.Metrics.GetEventCounts(), WallClockMicroseconds: n.environment.ReadWallClock().UnixMicro(),
 		}
+		status.Verification = n.summarizeVerification(states)
 		for _, state := range states {
 			if state.Group == kv.SystemGroupID {
 				status.LeadsSystemGroup = state.HasLease

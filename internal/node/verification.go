@@ -1,6 +1,7 @@
 package node
 
 import (
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
 )
@@ -8,4 +9,22 @@ import (
 // StartVerification is verification.Verifier.StartRun.
 func (n *Node) StartVerification(spans kv.SpanSet, choice verification.Choice, done func(verification.Report)) *verification.Run {
 	return n.control.verifier.StartRun(spans, choice, done)
+}
+
+func (n *Node) summarizeVerification(states []ReplicaState) *parakvv1.VerificationStatus {
+	status := &parakvv1.VerificationStatus{HasRouteDifference: n.control.verifier.HasRouteDifference()}
+	now := n.environment.ReadMonotonic()
+	for _, state := range states {
+		if state.HasDifference {
+			status.DifferingGroupIds = append(status.DifferingGroupIds, uint32(state.Group))
+		}
+		switch {
+		case state.Group == kv.SystemGroupID:
+		case state.VerifiedAt == 0:
+			status.UnverifiedReplicaCount++
+		default:
+			status.MaxAgeMicroseconds = max(status.MaxAgeMicroseconds, uint64((now - state.VerifiedAt).Microseconds()))
+		}
+	}
+	return status
 }

@@ -17,6 +17,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	parakvv1.RegisterPlacementServer(grpcServer, &placementService{server: s})
 	parakvv1.RegisterClusterServer(grpcServer, &clusterService{placement: placementService{server: s}})
 	parakvv1.RegisterTracingServer(grpcServer, &tracingService{server: s})
+	parakvv1.RegisterVerificationServer(grpcServer, &verificationService{server: s})
 	healthv1.RegisterHealthServer(grpcServer, s.health)
 	reflection.Register(grpcServer)
 	return grpcServer

@@ -47,6 +47,12 @@ var gauges = []gauge{
 	defineGauge("parakv_leased_groups", "Data groups whose lease this node holds.", gaugeSource.GetLeasedGroupCount),
 	defineGauge("parakv_leased_ranges", "Ranges in the leased groups.", gaugeSource.GetLeasedRangeCount),
 	defineGauge("parakv_under_replicated_groups", "Groups that the node leads in which a follower is unreachable or behind.", gaugeSource.GetUnderReplicatedGroupCount),
+	defineGauge("parakv_differing_groups", "Groups of this node whose replicas store different rows.", func(s gaugeSource) int { return len(s.Verification.GetDifferingGroupIds()) }),
+	defineGauge("parakv_routes_differ", "1 if this node has found wrong routes that are not repaired, otherwise 0.", func(s gaugeSource) int { return convertBool(s.Verification.GetHasRouteDifference()) }),
+	defineGauge("parakv_unverified_replicas", "Replicas on this node that were not compared since its start.", func(s gaugeSource) uint32 { return s.Verification.GetUnverifiedReplicaCount() }),
+	defineGauge("parakv_verification_age_seconds", "Longest time since the comparison of a replica on this node.", func(s gaugeSource) float64 {
+		return (time.Duration(s.Verification.GetMaxAgeMicroseconds()) * time.Microsecond).Seconds()
+	}),
 	defineGauge("parakv_system_group_lease", "1 if this node holds the lease of the system group, otherwise 0.", func(s gaugeSource) int { return convertBool(s.LeadsSystemGroup) }),
 	defineGauge("parakv_free_disk_bytes", "Free space on the disk of the data directory.", gaugeSource.GetFreeDiskBytes),
 	defineGauge("parakv_disk_full", "1 if this node's disk is nearly full, otherwise 0.", func(s gaugeSource) int { return convertBool(s.IsDiskFull) }),

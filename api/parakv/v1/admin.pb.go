@@ -265,7 +265,8 @@ type GetNodeStatusResponse struct {
 	HasLostRows bool         `protobuf:"varint,21,opt,name=has_lost_rows,json=hasLostRows,proto3" json:"has_lost_rows,omitempty"`
 	Store       *StoreStatus `protobuf:"bytes,22,opt,name=store,proto3" json:"store,omitempty"`
 	// staging_record_count by the ID of the node that coordinates the transaction.
-	StagingRecordCountsByCoordinator map[uint32]uint64 `protobuf:"bytes,23,rep,name=staging_record_counts_by_coordinator,json=stagingRecordCountsByCoordinator,proto3" json:"staging_record_counts_by_coordinator,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	StagingRecordCountsByCoordinator map[uint32]uint64   `protobuf:"bytes,23,rep,name=staging_record_counts_by_coordinator,json=stagingRecordCountsByCoordinator,proto3" json:"staging_record_counts_by_coordinator,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Verification                     *VerificationStatus `protobuf:"bytes,24,opt,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields                    protoimpl.UnknownFields
 	sizeCache                        protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *GetNodeStatusResponse) GetStore() *StoreStatus {
 func (x *GetNodeStatusResponse) GetStagingRecordCountsByCoordinator() map[uint32]uint64 {
 	if x != nil {
 		return x.StagingRecordCountsByCoordinator
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetVerification() *VerificationStatus {
+	if x != nil {
+		return x.Verification
 	}
 	return nil
 }
@@ -1168,7 +1176,7 @@ var File_parakv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15parakv/v1/admin.proto\x12\tparakv.v1\"\xdb\x02\n" +
+	"\x15parakv/v1/admin.proto\x12\tparakv.v1\x1a\x1cparakv/v1/verification.proto\"\xdb\x02\n" +
 	"\x11InitializeRequest\x12\x1f\n" +
 	"\vrange_count\x18\x01 \x01(\rR\n" +
 	"rangeCount\x12\x1d\n" +
@@ -1191,7 +1199,8 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf7\t\n" +
+	"\x14GetNodeStatusRequest\"\xba\n" +
+	"\n" +
 	"\x15GetNodeStatusResponse\x12 \n" +
 	"\vinitialized\x18\x01 \x01(\bR\vinitialized\x12\x1d\n" +
 	"\n" +
@@ -1219,7 +1228,8 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"isDiskFull\x12\"\n" +
 	"\rhas_lost_rows\x18\x15 \x01(\bR\vhasLostRows\x12,\n" +
 	"\x05store\x18\x16 \x01(\v2\x16.parakv.v1.StoreStatusR\x05store\x12\x96\x01\n" +
-	"$staging_record_counts_by_coordinator\x18\x17 \x03(\v2F.parakv.v1.GetNodeStatusResponse.StagingRecordCountsByCoordinatorEntryR stagingRecordCountsByCoordinator\x1a>\n" +
+	"$staging_record_counts_by_coordinator\x18\x17 \x03(\v2F.parakv.v1.GetNodeStatusResponse.StagingRecordCountsByCoordinatorEntryR stagingRecordCountsByCoordinator\x12A\n" +
+	"\fverification\x18\x18 \x01(\v2\x1d.parakv.v1.VerificationStatusR\fverification\x1a>\n" +
 	"\x10EventCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aS\n" +
@@ -1315,31 +1325,33 @@ var file_parakv_v1_admin_proto_goTypes = []any{
 	(*SetFaultsResponse)(nil),        // 15: parakv.v1.SetFaultsResponse
 	nil,                              // 16: parakv.v1.GetNodeStatusResponse.EventCountsEntry
 	nil,                              // 17: parakv.v1.GetNodeStatusResponse.StagingRecordCountsByCoordinatorEntry
+	(*VerificationStatus)(nil),       // 18: parakv.v1.VerificationStatus
 }
 var file_parakv_v1_admin_proto_depIdxs = []int32{
 	16, // 0: parakv.v1.GetNodeStatusResponse.event_counts:type_name -> parakv.v1.GetNodeStatusResponse.EventCountsEntry
 	4,  // 1: parakv.v1.GetNodeStatusResponse.store:type_name -> parakv.v1.StoreStatus
 	17, // 2: parakv.v1.GetNodeStatusResponse.staging_record_counts_by_coordinator:type_name -> parakv.v1.GetNodeStatusResponse.StagingRecordCountsByCoordinatorEntry
-	6,  // 3: parakv.v1.LocateKeysResponse.locations:type_name -> parakv.v1.KeyLocation
-	0,  // 4: parakv.v1.Admin.Initialize:input_type -> parakv.v1.InitializeRequest
-	2,  // 5: parakv.v1.Admin.GetNodeStatus:input_type -> parakv.v1.GetNodeStatusRequest
-	5,  // 6: parakv.v1.Admin.LocateKeys:input_type -> parakv.v1.LocateKeysRequest
-	8,  // 7: parakv.v1.Admin.MeasureConsensus:input_type -> parakv.v1.MeasureConsensusRequest
-	10, // 8: parakv.v1.Admin.TransferLease:input_type -> parakv.v1.TransferLeaseRequest
-	12, // 9: parakv.v1.Admin.AbandonNode:input_type -> parakv.v1.AbandonNodeRequest
-	14, // 10: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
-	1,  // 11: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
-	3,  // 12: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
-	7,  // 13: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
-	9,  // 14: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
-	11, // 15: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
-	13, // 16: parakv.v1.Admin.AbandonNode:output_type -> parakv.v1.AbandonNodeResponse
-	15, // 17: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	18, // 3: parakv.v1.GetNodeStatusResponse.verification:type_name -> parakv.v1.VerificationStatus
+	6,  // 4: parakv.v1.LocateKeysResponse.locations:type_name -> parakv.v1.KeyLocation
+	0,  // 5: parakv.v1.Admin.Initialize:input_type -> parakv.v1.InitializeRequest
+	2,  // 6: parakv.v1.Admin.GetNodeStatus:input_type -> parakv.v1.GetNodeStatusRequest
+	5,  // 7: parakv.v1.Admin.LocateKeys:input_type -> parakv.v1.LocateKeysRequest
+	8,  // 8: parakv.v1.Admin.MeasureConsensus:input_type -> parakv.v1.MeasureConsensusRequest
+	10, // 9: parakv.v1.Admin.TransferLease:input_type -> parakv.v1.TransferLeaseRequest
+	12, // 10: parakv.v1.Admin.AbandonNode:input_type -> parakv.v1.AbandonNodeRequest
+	14, // 11: parakv.v1.Admin.SetFaults:input_type -> parakv.v1.SetFaultsRequest
+	1,  // 12: parakv.v1.Admin.Initialize:output_type -> parakv.v1.InitializeResponse
+	3,  // 13: parakv.v1.Admin.GetNodeStatus:output_type -> parakv.v1.GetNodeStatusResponse
+	7,  // 14: parakv.v1.Admin.LocateKeys:output_type -> parakv.v1.LocateKeysResponse
+	9,  // 15: parakv.v1.Admin.MeasureConsensus:output_type -> parakv.v1.MeasureConsensusResponse
+	11, // 16: parakv.v1.Admin.TransferLease:output_type -> parakv.v1.TransferLeaseResponse
+	13, // 17: parakv.v1.Admin.AbandonNode:output_type -> parakv.v1.AbandonNodeResponse
+	15, // 18: parakv.v1.Admin.SetFaults:output_type -> parakv.v1.SetFaultsResponse
+	12, // [12:19] is the sub-list for method output_type
+	5,  // [5:12] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_admin_proto_init() }
@@ -1347,6 +1359,7 @@ func file_parakv_v1_admin_proto_init() {
 	if File_parakv_v1_admin_proto != nil {
 		return
 	}
+	file_parakv_v1_verification_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -50,7 +50,8 @@ type Report struct {
 	// UnavailableGroups is complete, unlike DegradedGroups.
 	UnavailableGroups []Group `json:"-"`
 	// Recoveries covers the time since each node started.
-	Recoveries Recoveries `json:"recoveries"`
+	Recoveries   Recoveries   `json:"recoveries"`
+	Verification Verification `json:"verification"`
 	// Activity is nil if the window is zero.
 	Activity    *Activity    `json:"activity,omitempty"`
 	OldestLocks []LockHolder `json:"oldest_locks"`

@@ -152,6 +152,7 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	for _, groupID := range response.UnderReplicatedGroupIds {
 		b.underReplicatedGroupIDs[groupID] = true
 	}
+	b.Verification.addStatus(status)
 	b.Recoveries.addEvents(status.EventCounts)
 	b.OldestLocks = appendHolders(b.OldestLocks, status.NodeId, response.OldestHolders)
 }
@@ -260,6 +261,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	if len(b.stalledNodeIDs) > 0 {
 		b.Problems = append(b.Problems, "disk reads or replication are stalled on node "+FormatNodeIDs(b.stalledNodeIDs))
 	}
+	b.addVerificationProblems()
 	addProblem(b.corruptNodeCount, b.NodeCount, "nodes with a corrupt store, waiting for replacement")
 	addProblem(b.fullNodeCount, b.NodeCount, "nodes with a full disk")
 	addProblem(int(b.UnderReplicatedRangeCount), int(b.RangeCount), "ranges under-replicated")

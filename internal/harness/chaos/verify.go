@@ -43,6 +43,7 @@ func (r *run) verifyRun(ctx context.Context) error {
 		r.report.CheckedTransactionCount = len(r.attempts)
 	}
 	r.report.CheckSeconds = time.Since(checkStart).Seconds()
+	r.verifyReplicas(ctx)
 	return err
 }
 
