@@ -107,16 +107,16 @@ func (p *pass) awaitComparableState() {
 	}
 }
 
-// retryStep makes the first retry at once, because a response with a new horizon or generation is all that it needs.
+// retryStep makes every other retry at once, while the horizons of the latest responses are still current.
 func (p *pass) retryStep(obstacle string) {
 	p.retryCount++
 	switch {
-	case p.retryCount == 1:
+	case p.retryCount%2 == 1:
 		p.startNextStep()
 	case p.verifier.loop.Now-p.progressAt >= stallTimeout:
 		p.endPass(obstacle)
 	default:
-		p.verifier.runAfter(retryInterval*time.Duration(min(p.retryCount-1, maxRetryFactor)), p.startNextStep)
+		p.verifier.runAfter(retryInterval*time.Duration(min(p.retryCount/2, maxRetryFactor)), p.startNextStep)
 	}
 }
 
