@@ -42,4 +42,6 @@ Pausing the sweep of orphaned rows after a finding would be too late. Instead a 
 A repair could hide a new replication bug from the simulation's final comparison. Any differing digest without injected damage therefore fails a seed, a script or a chaos run.
 Seeds shorten the pauses to between 20 ms and 2 s, so passes overlap faults, handovers and collection. Three in ten then clear a range on one or two replicas.
 In the first 45 seeds, four failed because a dead node without replicas made the report incomplete. Such a node is now left out.
-Seeds 18000002, 18000007 and 18000025 stalled with a collection every 100 ms: each retry paused, and then used the horizons from before its pause. Every other retry is now immediate.
+Seeds 18000002 and 18000007 of 49d5957e stalled: each retry paused, and then used the horizons from before its pause. Every other retry is now immediate.
+
+The effect on the p99 at 50,000 transfers/s has not been measured.

@@ -53,7 +53,7 @@ func TestMoveOfTheFormerGroupKeepsTheRowsOfAMisroutedRange(t *testing.T) {
 	s := startScript(t).openSavings()
 	held := s.holdMessages(verificationMessages)
 	s.misrouteSavings()
-	leaving := s.listInitialMembers(bob)[1]
+	leaving := s.listMembersOfBob()[1]
 	s.listReplica(s.rival)
 	s.awaitReplacement(bob, leaving.GetID())
 	s.awaitEvent("replica_removed")

@@ -32,8 +32,8 @@ func (s *script) requireVerification(span kv.Span, choice verification.Choice, r
 	return report
 }
 
-func (s *script) listInitialMembers(key string) []*simulation.Host {
-	leader, firstFollower, secondFollower := s.getInitialMembers(key)
+func (s *script) listMembersOfBob() []*simulation.Host {
+	leader, firstFollower, secondFollower := s.getInitialMembers(bob)
 	return []*simulation.Host{leader, firstFollower, secondFollower}
 }
 
@@ -41,7 +41,7 @@ func (s *script) listInitialMembers(key string) []*simulation.Host {
 func (s *script) readFromEachReplica(read func()) {
 	s.Helper()
 	s.waitUntilConverged()
-	for _, host := range s.listInitialMembers(bob) {
+	for _, host := range s.listMembersOfBob() {
 		s.transferLease(bob, host)
 		read()
 	}
@@ -60,7 +60,7 @@ func (s *script) commitStatements() kv.Span {
 func (s *script) collectDeletion(key string) {
 	s.Helper()
 	deletedAt := s.commitBatch(makeDelete(key))
-	for _, host := range s.listInitialMembers(bob) {
+	for _, host := range s.listMembersOfBob() {
 		s.waitUntil("the deletion is collected", func() bool { return host.GetHorizons().Deletion >= deletedAt })
 	}
 }
@@ -70,7 +70,7 @@ func TestVerificationRepairsRowsThatOneOrTwoReplicasLack(t *testing.T) {
 		for name, start := range map[string]func(*testing.T) *script{"recent": startScript, "below the history horizon": startScriptWithShortRetention} {
 			t.Run(fmt.Sprintf("%s,incomplete_count=%d", name, incompleteCount), func(t *testing.T) {
 				s := start(t)
-				span, hosts := s.commitStatements(), s.listInitialMembers(bob)
+				span, hosts := s.commitStatements(), s.listMembersOfBob()
 				s.runFor(2 * shortRetention)
 				for _, host := range hosts[:incompleteCount] {
 					host.ClearRows(span)
@@ -89,7 +89,7 @@ func TestVerificationRepairsRowsThatOneOrTwoReplicasLack(t *testing.T) {
 
 func TestLeaseLeavesAReplicaWhoseRepairCannotProceed(t *testing.T) {
 	s := startScript(t)
-	span, incomplete := s.commitStatements(), s.listInitialMembers(bob)[0]
+	span, incomplete := s.commitStatements(), s.listMembersOfBob()[0]
 	incomplete.ClearRows(span)
 	s.requireSuccess(s.cluster.RunUntil(detectionPeriod, func() bool { return s.countEvents("row_repaired") > 0 }))
 	held := s.holdMessages(verificationMessages)
@@ -105,7 +105,7 @@ func TestLeaseLeavesAReplicaWhoseRepairCannotProceed(t *testing.T) {
 
 func TestVerificationRepeatsRepairsThatARestartHasLost(t *testing.T) {
 	s := startScript(t)
-	span, incomplete := s.commitStatements(), s.listInitialMembers(bob)[1]
+	span, incomplete := s.commitStatements(), s.listMembersOfBob()[1]
 	incomplete.ClearRows(span)
 	isDone := false
 	s.observer.GetNode().StartVerification(kv.MakeSpanSet([]kv.Span{span}), verification.KeepNeither, func(verification.Report) { isDone = true })
@@ -135,7 +135,7 @@ func TestVerificationCopiesADeletionThatTwoReplicasMissed(t *testing.T) {
 	createdAt := s.commitBatch(makePut(bobSavings, "0"))
 	s.commitBatch(makeDelete(bobSavings))
 	s.waitUntilConverged()
-	for _, host := range s.listInitialMembers(bob)[:2] {
+	for _, host := range s.listMembersOfBob()[:2] {
 		missDeletion(host, createdAt)
 	}
 	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 2, 0)
@@ -144,7 +144,7 @@ func TestVerificationCopiesADeletionThatTwoReplicasMissed(t *testing.T) {
 
 func TestVerificationDoesNotRestoreARowWhoseDeletionWasCollected(t *testing.T) {
 	s := startScriptWithShortRetention(t)
-	createdAt, outdated := s.commitBatch(makePut(bobSavings, "0")), s.listInitialMembers(bob)[1]
+	createdAt, outdated := s.commitBatch(makePut(bobSavings, "0")), s.listMembersOfBob()[1]
 	s.collectDeletion(bobSavings)
 	missDeletion(outdated, createdAt)
 	s.runFor(detectionPeriod)
@@ -187,7 +187,7 @@ func TestConflictingValueIsReplacedOnlyOnRequest(t *testing.T) {
 	s := startScript(t)
 	createdAt := s.commitBatch(makePut(bobSavings, "0"))
 	s.waitUntilConverged()
-	s.listInitialMembers(bob)[0].EditStore(func(session *mvcc.Session) {
+	s.listMembersOfBob()[0].EditStore(func(session *mvcc.Session) {
 		session.Put([]byte(bobSavings), kv.Version{Timestamp: createdAt, Exists: true, Value: []byte("999")})
 	})
 	s.submitGet(bobSavings).requireRows(bobSavings + "=999")
@@ -199,7 +199,7 @@ func TestConflictingValueIsReplacedOnlyOnRequest(t *testing.T) {
 
 func TestVerificationNamesAStoppedNodeAndComparesTheOtherGroups(t *testing.T) {
 	s := startScript(t)
-	stopped := s.listInitialMembers(bob)[1]
+	stopped := s.listMembersOfBob()[1]
 	crashHosts(stopped)
 	report, err := s.observer.RunVerification(simulation.AllKeys, verification.KeepNeither)
 	s.requireSuccess(err)
