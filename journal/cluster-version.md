@@ -44,3 +44,11 @@ A raised retention covers data that is already gone. One option was a floor in t
 wrong by the collections that run while the change is in flight, and would hide data that a mistaken lowering has not yet cost. Each
 store already keeps horizons that never decrease and travel with copied rows, and reads and outcome queries check them last. So no state was
 added; `TestRaisedRetentionReportsCollectedDataAsExpired` covers a replica that got collected rows in a snapshot.
+
+## Results
+
+- Of 400 new seeds from 18000000, 113 upgraded, with 1,338 changes of release, 136 accepted and 129 refused finalizations, and 248 changed
+  settings. None failed in its upgrade. The failures were all in the final replica verification, which reported a full disk or a recent handover.
+- The real binaries of 9d3c639, e58cde6, bde6184, dec039d, 0ed3f11 and ffcd78c each ran 3 nodes at 1,000 transfers/s beside a counting client, took a backup
+  and were killed. The new binary kept the node IDs and every counted transfer. The restored backup equalled the upgraded data at its
+  timestamp. Each old binary then exited on the new data, and the checksums of all files stayed the same.

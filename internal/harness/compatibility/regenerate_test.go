@@ -106,13 +106,17 @@ func (w *fixtureWriter) strandTransaction() {
 
 func writeFixture(t *testing.T, fixture string) {
 	directory := t.TempDir()
-	// Outcomes must outlive the fixture.
-	nodes := startFixtureCluster(t, directory, servertest.Options{RangeCount: 6, OutcomeRetention: 50 * 365 * 24 * time.Hour})
+	// Outcomes and changes must outlive the fixture.
+	const fixtureRetention = 50 * 365 * 24 * time.Hour
+	nodes := startFixtureCluster(t, directory, servertest.Options{RangeCount: 6, OutcomeRetention: fixtureRetention})
 	w := &fixtureWriter{t: t, cluster: connectToNodes(t, nodes.Endpoints), rows: map[string]expectedRow{}}
 	w.ClusterID = w.cluster.ID
 	for _, status := range listStatuses(t, w.cluster.Client.Endpoints) {
 		w.NodeIDs = append(w.NodeIDs, status.NodeId)
 	}
+	changeRetention := uint64(fixtureRetention.Microseconds())
+	_, err := w.cluster.Pool.NewPlacement(nodes.Endpoints).SetClusterSettings(t.Context(), &parakvv1.ClusterSettings{ChangeRetentionMicroseconds: &changeRetention})
+	testcheck.RequireNoError(t, err)
 	w.writeLedger("merged")
 	// The fourth flush starts a merge into the lower tier.
 	for range 4 {
