@@ -38,6 +38,12 @@ func printBenchResult(output io.Writer, result benchResult) error {
 		fmt.Fprintf(table, "Statement\tp50 %.2f ms, p99 %.2f ms, %d statements, %d failed\n",
 			result.StatementP50MS, result.StatementP99MS, result.StatementCount, result.FailedStatementCount)
 	}
+	if result.Feed {
+		fmt.Fprintf(table, "Feed lag\tp50 %.0f ms, p99 %.0f ms, over %d transfers\n", result.FeedLagP50MS, result.FeedLagP99MS, result.FeedTransferCount)
+	}
+	if result.FeedCatchUpPerSecond > 0 {
+		fmt.Fprintf(table, "Feed catch-up\t%.0f transfers/s\n", result.FeedCatchUpPerSecond)
+	}
 	if result.Audit {
 		fmt.Fprintf(table, "Audit\tp50 %.0f ms, p99 %.0f ms; opening its snapshot p50 %.2f ms, p99 %.2f ms\n",
 			result.AuditP50MS, result.AuditP99MS, result.AuditOpenP50MS, result.AuditOpenP99MS)

@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newPutCommand(),
 		newDeleteCommand(),
 		newScanCommand(),
+		newChangesCommand(),
 		newBatchCommand(),
 		newOutcomeCommand(),
 		newImportCommand(),

@@ -28,9 +28,25 @@ func (s *clusterService) SetSettings(ctx context.Context, request *parakvv1.SetS
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	applyChanges := func(stored *directory.Settings) { settings.ApplyChanges(request.Settings, stored) }
-	return s.readSettingsAfter(ctx, func(n *node.Node, done func(error)) {
+	changed, err := s.readSettingsAfter(ctx, func(n *node.Node, done func(error)) {
 		n.ChangeSettings(applyChanges, request.ObservedDirectoryVersion, done)
 	})
+	if err == nil && request.Settings.GetChangeRetentionMicroseconds() != 0 {
+		err = s.waitForChangeRecording(ctx)
+	}
+	return changed, err
+}
+
+// waitForChangeRecording makes sure that the feed has every commit after the response.
+func (s *clusterService) waitForChangeRecording(ctx context.Context) error {
+	d, err := s.placement.getDriver()
+	if err == nil {
+		err = d.backend.WaitForChangeRecording(ctx)
+	}
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "change_retention is set, but not every group records its changes yet: %s", status.Convert(err).Message())
+	}
+	return nil
 }
 
 // readSettingsAfter returns the settings of the directory that update has published.

@@ -35,6 +35,8 @@ type recorder struct {
 	origin time.Time
 	// majorityLosses belongs to the goroutine that injects faults.
 	majorityLosses []majorityLoss
+	// feeds is set once the load has ended.
+	feeds []*history.Feed
 
 	mutex          sync.Mutex
 	attempts       []*attempt

@@ -44,6 +44,7 @@ type Report struct {
 	*SlowNodeMetrics
 
 	CheckedTransactionCount int     `json:"checked_transaction_count"`
+	FeedTransactionCount    int     `json:"feed_transaction_count"`
 	CheckSeconds            float64 `json:"check_seconds"`
 	VerifiedRowCount        uint64  `json:"verified_row_count"`
 	// Faults describes each fault and its time, and Violations the first few violations.

@@ -33,6 +33,7 @@ type run struct {
 	clients       clientSet
 	openedClients []*client.DB
 	loads         []*load
+	feedConsumer  *feedConsumer
 	// killedNodes are down because of a fault. Any other node that is down has crashed.
 	killedNodes []localcluster.Node
 	// faultyNodes also has the nodes that are paused, partitioned or delayed.
@@ -53,6 +54,10 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, config Config) (*Re
 	if err := r.connectToCluster(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.startFeedConsumer(ctx); err != nil {
+		return nil, err
+	}
+	defer r.feedConsumer.stop()
 	previousGCPercent := debug.SetGCPercent(scenarioGCPercent)
 	err := scenarios[config.Scenario](r, ctx)
 	debug.SetGCPercent(previousGCPercent)

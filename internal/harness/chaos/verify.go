@@ -37,7 +37,8 @@ func (r *run) verifyRun(ctx context.Context) error {
 	}
 	r.reportStage("checking the history")
 	checkStart := time.Now()
-	err = runSteps(func() error { return r.queryFinalOutcomes(ctx) }, func() error { return r.readFinalState(ctx, r.clients) })
+	err = runSteps(func() error { return r.queryFinalOutcomes(ctx) }, func() error { return r.readFinalState(ctx, r.clients) },
+		func() error { return r.finishFeed(ctx) })
 	if err == nil {
 		r.report.CommittedCount = r.checkHistory(r.config.getOutcomeRetention())
 		r.report.CheckedTransactionCount = len(r.attempts)
@@ -103,7 +104,7 @@ func (r *recorder) readFinalState(ctx context.Context, clients clientSet) error 
 // checkHistory adds the violations in the history, and returns the number of
 // committed transactions that wrote.
 func (r *recorder) checkHistory(outcomeRetention time.Duration) int {
-	recorded := history.History{OutcomeRetention: outcomeRetention}
+	recorded := history.History{OutcomeRetention: outcomeRetention, Feeds: r.feeds}
 	for _, a := range r.attempts {
 		a.LostContact = a.LostContact || (a.Result == history.ResultAmbiguous && r.hasLostMajority(a))
 		recorded.Transactions = append(recorded.Transactions, &a.Transaction)

@@ -73,9 +73,12 @@ type Config struct {
 	ReadsPerTransfer      float64   `json:"reads_per_transfer"`
 	StatementsPerTransfer float64   `json:"statements_per_transfer"`
 	// RepeatsPerTransfer is the share of committed transfers that are sent again after their response.
-	RepeatsPerTransfer float64        `json:"repeats_per_transfer"`
-	Audit              bool           `json:"audit"`
-	CommitProtocol     CommitProtocol `json:"commit_protocol"`
+	RepeatsPerTransfer float64 `json:"repeats_per_transfer"`
+	Audit              bool    `json:"audit"`
+	// Feed adds a consumer of the change feed, which starts FeedDelay after the load.
+	Feed           bool           `json:"feed"`
+	FeedDelay      time.Duration  `json:"-"`
+	CommitProtocol CommitProtocol `json:"commit_protocol"`
 	// PreloadBytes is the ledger history per node that is imported before the load.
 	PreloadBytes int64 `json:"preload_bytes"`
 	// NodeFigures measures R and polls the status of every node. One of several

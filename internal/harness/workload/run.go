@@ -92,12 +92,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.ConsensusRoundTripMS = float64(roundTrip.Microseconds()) / 1000
 
-	if err := r.runCheckedLoad(ctx, report); err != nil {
+	if err := r.runLoadWithFeed(ctx, report); err != nil {
 		return nil, err
 	}
 
 	stageStart = time.Now()
-	r.checker.finishReplay()
 	if err := r.checkStoredLedger(ctx); err != nil {
 		return nil, err
 	}

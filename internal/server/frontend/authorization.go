@@ -31,6 +31,8 @@ var rolesByMethod = map[string]certs.Role{
 	// authorizeRequest checks each request on the stream.
 	parakvv1.KeyValue_Multiplex_FullMethodName: certs.RoleReader,
 
+	parakvv1.ChangeFeed_ReadChanges_FullMethodName: certs.RoleReader,
+
 	parakvv1.Monitoring_SampleNode_FullMethodName:         certs.RoleReader,
 	parakvv1.Monitoring_ListGroups_FullMethodName:         certs.RoleReader,
 	parakvv1.Monitoring_InspectTransaction_FullMethodName: certs.RoleReader,
@@ -72,7 +74,8 @@ func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 		return ctx, err
 	}
 	switch {
-	case isMethodOf(parakvv1.KeyValue_ServiceDesc.ServiceName, call.FullMethodName) && call.FullMethodName != parakvv1.KeyValue_GetCluster_FullMethodName:
+	case isMethodOf(parakvv1.KeyValue_ServiceDesc.ServiceName, call.FullMethodName) && call.FullMethodName != parakvv1.KeyValue_GetCluster_FullMethodName,
+		isMethodOf(parakvv1.ChangeFeed_ServiceDesc.ServiceName, call.FullMethodName):
 		err = listener.PinCall(ctx, listener.PriorityClient)
 	case isMethodOf(parakvv1.Membership_ServiceDesc.ServiceName, call.FullMethodName):
 		err = listener.PinCall(ctx, listener.PriorityMembership)

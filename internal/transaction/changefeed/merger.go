@@ -125,7 +125,7 @@ func (m *Merger) HandleResult(read *Read, response wire.Message, now time.Durati
 		// The next StartReads gets the directory with that handover.
 	default:
 		// Only this node may be cut off, so the consumer must try another.
-		m.failure = parakvv1.NewError(reasonUnavailable, "the leaseholder of group=%d did not respond; resume from after_timestamp=%d", c.group, m.position)
+		m.failure = parakvv1.NewError(reasonUnavailable, "the leaseholder of group=%d did not respond", c.group)
 	}
 }
 

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lemonfield-pay/parakv/client"
+)
+
+// Lines of progress, and warnings about a stall, are at least these intervals apart.
+const (
+	resolvedLineInterval = time.Second
+	stallWarningInterval = 10 * time.Second
+)
+
+func newChangesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "changes --after TIME",
+		Short: "Print committed transactions in commit order",
+		Long: `Prints one line of JSON for each transaction, and a resolved_timestamp about every
+second. To resume, pass the timestamp of the last line as --after. TIME is RFC 3339
+or a commit timestamp. The cluster needs 'parakv settings set --change-retention'.`,
+		Example: "  parakv changes --after 2030-01-01T12:00:00Z --prefix balance/",
+		Args:    cobra.NoArgs,
+	}
+	flags := addDataFlags(command)
+	command.Flags().Lookup("timeout").Usage = "limit for connecting"
+	cobra.CheckErr(command.Flags().MarkHidden("json")) // The output is always JSON.
+	getSpan := addSpanFlags(command, flags)
+	var options client.ChangeOptions
+	command.Flags().Var((*timeFlag)(&options.After), "after", "print the commits after this")
+	command.Flags().Var((*timeFlag)(&options.Until), "until", "exit after the commits up to and including this (default: follow until interrupted)")
+	cobra.CheckErr(command.MarkFlagRequired("after"))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		span, err := getSpan()
+		if err != nil {
+			return err
+		}
+		options.Spans = []client.Span{span}
+		return flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
+			lines := changePrinter{dataPrinter: printer, warnings: command.ErrOrStderr(), until: options.Until}
+			for event, err := range db.ReadChanges(ctx, options) {
+				if err == nil {
+					err = lines.printEvent(event)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return command
+}
+
+// changePrinter writes the lines of `changes`.
+type changePrinter struct {
+	*dataPrinter
+	warnings                    io.Writer
+	until                       client.Timestamp
+	resolvedPrintedAt, warnedAt time.Time
+	line                        []byte
+}
+
+// printEvent flushes at each event without changes, which ends a batch.
+func (p *changePrinter) printEvent(event client.ChangeEvent) error {
+	if len(event.Changes) > 0 {
+		return p.printTransaction(event)
+	}
+	if event.StallCause != "" && time.Since(p.warnedAt) >= stallWarningInterval {
+		p.warnedAt = time.Now()
+		fmt.Fprintln(p.warnings, "parakv: the feed is stalled:", escapeUnprintable(event.StallCause))
+	}
+	if event.Timestamp == p.until || time.Since(p.resolvedPrintedAt) >= resolvedLineInterval {
+		p.resolvedPrintedAt = time.Now()
+		fmt.Fprintf(p.output, "{\"resolved_timestamp\":\"%d\"}\n", event.Timestamp)
+	}
+	return p.output.Flush()
+}
+
+func (p *changePrinter) printTransaction(event client.ChangeEvent) error {
+	line := fmt.Appendf(p.line[:0], `{"commit_timestamp":"%d","changes":[`, event.Timestamp)
+	for index, change := range event.Changes {
+		if index > 0 {
+			line = append(line, ',')
+		}
+		var keyErr, valueErr error
+		line, keyErr = p.encoding.appendJSONString(append(line, `{"key":`...), change.Key)
+		line, valueErr = p.encoding.appendJSONString(append(line, `,"value":`...), change.Value)
+		if cmp.Or(keyErr, valueErr) != nil {
+			return newNotUTF8Error(change.Key)
+		}
+		line = append(strconv.AppendBool(append(line, `,"is_deleted":`...), change.IsDeleted), '}')
+	}
+	line = append(line, "]}\n"...)
+	p.line = line
+	_, err := p.output.Write(line)
+	return err
+}
