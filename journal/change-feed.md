@@ -1,0 +1,17 @@
+# The change feed
+
+**Problem.** Polling time-ordered keys missed 80 of 37,070 transfers, and a sequence counter capped them at 146/s.
+
+**Design.** Replicas copy each version under (period of 66 ms, key, timestamp). A node pulls from every group, and delivers through
+the lowest resolved timestamp. The alternatives below were rejected by reasoning, and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When recording starts | At a log entry of its own, from the group's threshold | The cached setting: replicas would write different rows. A shared entry: pieces of a large commit are stored ahead of it |
+| A handover | The later start of both groups; an empty target inherits the source's | The target's own start: every new group would look like a gap |
+| Deltas behind an open add | Their sums are served from memory once the add's timestamp is raised | Resolving below them: one open add would stall the feed |
+| Keyspace | That of the format 2 markers, below their keys | A new first byte: it would sort within the upper tier |
+| Where the merge runs | On a node, outside its loops | In each client: other languages would need routing |
+
+**Evidence.** 200 new simulation seeds passed, 160 of them with consumers: 58,967 delivered transactions, 4,423 restarts and 712 reported gaps
+under short or toggled retentions. Lag, catch-up and the cost to transfers at 50,000/s are not measured yet.
