@@ -27,7 +27,8 @@ Alternating 5 s runs of 9 memory-backed nodes, at 68b695ac and with tracing, on 
 | Frame bytes per transfer in `commitbench` | 5,335 | 5,665 |
 
 That noise cannot resolve 2%. In a CPU profile of `commitbench`'s `BenchmarkTransfer`, tracing and all coding and queueing of acknowledgements take
-5.6% together. It leaves out the transport's two clock readings per frame.
+5.6% together at 84e02fba, and 5.6% in another run on a later commit. The same functions take 2.3% at 68b695ac, so tracing adds 3.3% and 3.3% of
+the protocol's CPU time, against a target of 2%. That benchmark has no sockets, so it leaves out their cost and the transport's two clock readings per frame.
 
 ## Measurements
 
