@@ -43,7 +43,7 @@ func (r *run) startFeedConsumers() {
 		return
 	}
 	random := newRandom(r.scenario.config.Seed, streamFeedConsumers)
-	samplePrefix := func() string { return string(formatPartition(random.IntN(r.scenario.partitionCount))) }
+	samplePrefix := func() string { return formatPartition(random.IntN(r.scenario.partitionCount)) }
 	for _, prefixes := range [][]string{nil, {samplePrefix(), samplePrefix()}} {
 		c := &feedConsumer{run: r, random: random}
 		c.startFeed(prefixes, r.readClusterTime())
