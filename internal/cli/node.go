@@ -33,6 +33,7 @@ If they have none yet, it waits for 'parakv init'.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			command.Root().SetErr(&logQueue{output: command.ErrOrStderr()})
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			ignoreHangups(command.Context(), config.Logger)
 			config.MaySelectCores = !sharesCores
 			runtime.GOMAXPROCS(runtimeconfig.GetUsableCoreCount())
 			running, err := server.Listen(config)
