@@ -15,6 +15,9 @@ const responseGracePeriod = 2 * time.Second
 
 // Call is one client request to one node.
 type Call struct {
+	// precedesContact is set if the request reached a node that had not heard another zone since its start.
+	precedesContact bool
+
 	// Response is nil until it arrives, and permanently if Disconnected is set.
 	Response *parakvv1.Response
 	// Disconnected reports that the node was down or stopped before it responded.
@@ -64,6 +67,7 @@ func (h *Host) Submit(request *parakvv1.Request) *Call {
 	p.schedule(localDelay, func() {
 		call.isDelivered = !p.isExiting
 		p.requireResponse(call, requestID)
+		call.precedesContact = !p.node.IsReady()
 		p.assignMissingID(request, call.timeout)
 		p.node.Submit(request, func(response *parakvv1.Response) { p.sendResponse(call, requestID, response) })
 	})

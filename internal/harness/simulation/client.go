@@ -239,6 +239,7 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 func (c *client) judgeAmbiguity(a *attempt, call *Call) {
 	hasLostContact := func() bool {
 		return (c.injector.hasDisruptionSince(a.Invoked) && (a.isForwarded || c.injector.contacts.hasLostContact(call.host, a.Invoked))) ||
+			(a.isForwarded && call.precedesContact) ||
 			call.host.decommissionedAt >= a.Invoked || call.followsExit(a.Invoked) || c.hasOutcomeExpired(call.Response.GetError().GetTransactionId())
 	}
 	if call.IsDone() && call.Completed < call.Submitted+call.timeout+silenceTimeout {
