@@ -52,3 +52,6 @@ added; `TestRaisedRetentionReportsCollectedDataAsExpired` covers a replica that 
 - The real binaries of 9d3c639, e58cde6, bde6184, dec039d, 0ed3f11 and ffcd78c each ran 3 nodes at 1,000 transfers/s beside a counting client, took a backup
   and were killed. The new binary kept the node IDs and every counted transfer. The restored backup equalled the upgraded data at its
   timestamp. Each old binary then exited on the new data, and the checksums of all files stayed the same.
+- `BenchmarkRollingUpgrade` at 20,000 transfers/s, 9 nodes on 32 cores, commit 16f370d: no failure in three runs of 27 restarts each. The slowest
+  transfer took 80, 55 and 41 ms, the p99 was 15.6, 14.5 and 14.5 ms, and the finalization took 1.4, 0.2 and 0.5 s.
+- The cost of the envelope's version byte on the transfer's path was not measured by itself.
