@@ -15,3 +15,8 @@ the lowest resolved timestamp. The alternatives below were rejected by reasoning
 
 **Evidence.** 200 new simulation seeds passed, 160 of them with consumers: 58,967 delivered transactions, 4,423 restarts and 712 reported gaps
 under short or toggled retentions. Lag, catch-up and the cost to transfers at 50,000/s are not measured yet.
+
+**A false violation.** The `overload` scenario reported an unexpected transaction in the feed. It runs the benchmark beside the recorded load,
+and the history has none of the benchmark's commits. Ignoring unknown transactions, or selecting only the recorded keys, would have hidden
+invented ones and left the overload itself unchecked. Instead `workload.FeedAudit` compares each transaction with a key of a benchmark run
+against that run's acknowledged commits, and every other one must still be in the history.

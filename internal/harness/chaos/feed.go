@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -21,10 +22,13 @@ const (
 // feedConsumer records the change feed during a scenario.
 type feedConsumer struct {
 	clients clientSet
-	// stop waits for the goroutine that owns feed and failure.
+	// stop waits for the goroutine that owns the other fields.
 	stop    func()
 	feed    history.Feed
 	failure error
+	// audit checks the transactions of the benchmark, which the history lacks. feed has all others.
+	audit            workload.FeedAudit
+	transactionCount int
 }
 
 func (r *run) startFeedConsumer(ctx context.Context) error {
@@ -70,14 +74,22 @@ func (c *feedConsumer) recordFeed(ctx context.Context, db *client.DB, timeout ti
 		if err != nil {
 			return err
 		}
+		if timestamp := history.Timestamp(event.Timestamp); timestamp < c.feed.Through || (timestamp == c.feed.Through && len(event.Changes) > 0) {
+			return fmt.Errorf("timestamp=%d follows position=%d", timestamp, c.feed.Through)
+		}
 		c.feed.Through = history.Timestamp(event.Timestamp)
+		if len(event.Changes) == 0 {
+			continue
+		}
+		c.transactionCount++
+		if c.audit.CheckEvent(event) {
+			continue
+		}
 		changes := make([]history.Change, len(event.Changes))
 		for index, change := range event.Changes {
 			changes[index] = history.Change{Key: string(change.Key), Value: string(change.Value), IsDeleted: change.IsDeleted}
 		}
-		if len(changes) > 0 {
-			c.feed.Transactions = append(c.feed.Transactions, history.FeedTransaction{CommitTimestamp: c.feed.Through, Changes: changes})
-		}
+		c.feed.Transactions = append(c.feed.Transactions, history.FeedTransaction{CommitTimestamp: c.feed.Through, Changes: changes})
 	}
 	return nil
 }
@@ -96,6 +108,8 @@ func (r *run) finishFeed(ctx context.Context) error {
 	if c.failure != nil {
 		r.addViolation("the change feed failed: %v", c.failure)
 	}
-	r.feeds, r.report.FeedTransactionCount = append(r.feeds, &c.feed), len(c.feed.Transactions)
+	violationCount, descriptions := c.audit.FinishAudit()
+	r.addViolations(violationCount, descriptions...)
+	r.feeds, r.report.FeedTransactionCount = append(r.feeds, &c.feed), c.transactionCount
 	return nil
 }

@@ -120,6 +120,7 @@ func (r *run) runBenchmark(ctx context.Context, rate float64, timeout time.Durat
 	config.Endpoints, config.Seed, config.Timeout = localcluster.ListAddresses(r.nodes), r.config.Seed, timeout
 	config.Rate, config.Duration, config.AccountCount = rate, r.config.Duration, overloadAccountCount
 	config.TLSDirectory, config.LimitProcessors = r.cluster.GetTLSDirectory(), true
+	config.FeedAudit = &r.feedConsumer.audit
 	report, err := workload.Run(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("run the benchmark with rate=%.0f: %w", rate, err)

@@ -85,13 +85,23 @@ func (c *feedChecker) checkChange(id keyID, change client.Change) {
 	}
 }
 
-// compareWithResponses must run between finishReplay and the first checkStoredRow of responses.
-func (c *feedChecker) compareWithResponses(responses *checker) {
-	var expected uint64
-	for _, summary := range responses.summaries {
-		expected += summary.digest.Load()
+// feedTotals summarize the committed transfers, as the fields of feedChecker do.
+type feedTotals struct {
+	digest   uint64
+	balances []int64
+}
+
+// getFeedTotals must run between finishReplay and the first checkStoredRow.
+func (c *checker) getFeedTotals() feedTotals {
+	totals := feedTotals{balances: c.balances}
+	for _, summary := range c.summaries {
+		totals.digest += summary.digest.Load()
 	}
-	if c.digest != expected || !slices.Equal(c.balances, responses.balances) {
+	return totals
+}
+
+func (c *feedChecker) compareTotals(expected feedTotals) {
+	if c.digest != expected.digest || !slices.Equal(c.balances, expected.balances) {
 		c.violations.addViolation("the feed's transfer_count=%d transfers or their timestamps differ from the acknowledged commits", c.transferCount)
 	}
 }

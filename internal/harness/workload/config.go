@@ -102,6 +102,8 @@ type Config struct {
 	// DuringLoad, if set, is called when the warm-up ends, for example to inject
 	// faults. The load continues past Duration until it returns.
 	DuringLoad func(context.Context, *Load) error `json:"-"`
+	// FeedAudit, if set, learns which transactions the run adds to the change feed.
+	FeedAudit *FeedAudit `json:"-"`
 	// ReportProgress, if set, is called concurrently. total is 0 if it is unknown.
 	ReportProgress func(stage string, completed, total int) `json:"-"`
 }

@@ -76,7 +76,7 @@ func (r *run) runLoadWithFeed(ctx context.Context, report *Report) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	c.feedChecker.compareWithResponses(r.checker)
+	c.feedChecker.compareTotals(r.checker.getFeedTotals())
 	report.FeedLagP50MS, report.FeedLagP99MS = c.lags.getMilliseconds(50), c.lags.getMilliseconds(99)
 	report.FeedTransferCount, report.FeedCatchUpPerSecond = c.feedChecker.transferCount, c.catchUpPerSecond
 	return nil

@@ -72,6 +72,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		config.ClientCount = r.chooseClientCount(cluster)
 	}
 	report := newReport(&config, cluster)
+	setFeedTotals := config.FeedAudit.addRun(r.ledger)
 
 	stageStart := time.Now()
 	if err := r.createAccounts(ctx); err != nil {
@@ -95,6 +96,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := r.runLoadWithFeed(ctx, report); err != nil {
 		return nil, err
 	}
+	setFeedTotals(r.checker.getFeedTotals())
 
 	stageStart = time.Now()
 	if err := r.checkStoredLedger(ctx); err != nil {
