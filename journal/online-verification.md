@@ -45,3 +45,8 @@ In the first 45 seeds, four failed because a dead node without replicas made the
 Seeds 18000002 and 18000007 of 49d5957e stalled: each retry paused, and then used the horizons from before its pause. Every other retry is now immediate.
 
 The effect on the p99 at 50,000 transfers/s has not been measured.
+
+Seeds 101, 177 and 229 of 907ddeab reported unchecked routes. The first guess was that incomplete replicas give up every lease. In fact, the route check skipped
+each group with a pending handover, which can wait for its replicas for minutes, and a dead node stretched each attempt to 3 s. It also required groups that placement created meanwhile.
+Only a freeze or an accepted handover changes a group's keys, so equal generations are now compared during a handover too, and only the groups of the run's start are required.
+Seeds 18000173 and 18000220 stalled because a pass compared the directory with the voters' generation of one old response, and never asked again.

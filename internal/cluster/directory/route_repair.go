@@ -26,11 +26,14 @@ func (o *OwnedSpans) Code(c *codec.Codec) {
 	codec.Slice(c, &o.Spans, (*kv.Span).Code)
 }
 
-// IsComparableWith reports whether d must agree with owner: every handover
-// that either of them knows for the group has ended in both.
+// IsComparableWith reports whether d must agree with owner. Only a freeze or an accepted handover
+// changes the keys of a group, so a handover that waits for its replicas does not prevent the comparison.
 func (d *Directory) IsComparableWith(owner *OwnedSpans) bool {
-	return d.isDataGroup(owner.Group) && !owner.IsFrozen && d.FindHandover(owner.Group) == nil &&
-		d.Version >= uint64(owner.LastHandoverID) && d.Groups[owner.Group].Generation <= owner.Generation
+	if !d.isDataGroup(owner.Group) || owner.IsFrozen || d.Version < uint64(owner.LastHandoverID) {
+		return false
+	}
+	generation := d.Groups[owner.Group].Generation
+	return generation == owner.Generation || (generation < owner.Generation && d.FindHandover(owner.Group) == nil)
 }
 
 // RepairRoutes makes a successor route the spans of owners to their groups, and reports whether

@@ -91,7 +91,8 @@ func (p *pass) startNextStep() {
 	case bytes.Equal(p.cursor, p.end):
 		p.finishPass()
 	case p.observeGeneration != nil && !p.observeGeneration(p.voters.getGeneration()):
-		p.retryStep("the directory lacks the group's latest handover")
+		// Either side may be the outdated one, so the voters are asked again.
+		p.callVoters(func(int) request { return request{} }, func() { p.retryStep("the directory and the group have different latest handovers") })
 	case rowcodec.CompareKeys(p.cursor, p.voters.makeWindow().AlignKey(p.listingEnd)) < 0:
 		p.compareRows()
 	default:

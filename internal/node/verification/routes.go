@@ -12,7 +12,7 @@ import (
 // routeCheck is one comparison of this node's directory with the other copies and with the groups.
 type routeCheck struct {
 	directory *directory.Directory
-	// comparedGroups had a leaseholder and no handover. misrouted are those of them that disagree with directory.
+	// comparedGroups had a leaseholder and were not changing their keys. misrouted are those of them that disagree with directory.
 	comparedGroups     map[kv.GroupID]bool
 	misrouted          []directory.OwnedSpans
 	hasDivergentCopies bool

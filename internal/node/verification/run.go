@@ -24,8 +24,9 @@ type Run struct {
 	done        func(Report)
 	isCancelled atomic.Bool
 	report      Report
-	// routedGroups were compared with the directory.
-	routedGroups map[kv.GroupID]bool
+	// uncheckedGroups existed at the start, and were not yet compared with the directory.
+	// A later group gets its keys from one of them.
+	uncheckedGroups []kv.GroupID
 
 	// remainingSpans are the keys that no ended pass has covered.
 	remainingSpans kv.SpanSet
@@ -45,11 +46,16 @@ type Run struct {
 func (v *Verifier) StartRun(spans kv.SpanSet, choice Choice, done func(Report)) *Run {
 	r := &Run{
 		verifier: v, resolution: Resolution{Choice: choice, Spans: spans}, done: done, remainingSpans: spans,
-		routedGroups: map[kv.GroupID]bool{}, isVerified: map[kv.GroupID]bool{},
+		isVerified: map[kv.GroupID]bool{},
 	}
 	v.cache.RefreshDirectory(func(err error) {
 		if err != nil {
 			r.addObstacle("the directory may be outdated: %v", err)
+		}
+		for _, group := range v.loop.Directory.Groups {
+			if group.ID != kv.SystemGroupID {
+				r.uncheckedGroups = append(r.uncheckedGroups, group.ID)
+			}
 		}
 		r.checkRoutes(v.loop.Now + stallTimeout)
 	})
@@ -92,20 +98,16 @@ func (r *Run) checkRoutes(deadline time.Duration) {
 		routes.MisroutedGroups = slices.Compact(slices.Sorted(slices.Values(slices.Concat(routes.MisroutedGroups, check.listMisroutedGroups()))))
 		routes.HasDivergentCopies = routes.HasDivergentCopies || check.hasDivergentCopies
 		routes.IsUnresolved = check.hasDifference()
-		var uncheckedGroups []kv.GroupID
-		for _, group := range check.directory.Groups {
-			r.routedGroups[group.ID] = r.routedGroups[group.ID] || check.comparedGroups[group.ID]
-			if group.ID != kv.SystemGroupID && !group.IsRemoved() && !r.routedGroups[group.ID] {
-				uncheckedGroups = append(uncheckedGroups, group.ID)
-			}
-		}
-		isComplete := !routes.IsUnresolved && len(uncheckedGroups) == 0 && len(check.silentNodes) == 0
+		r.uncheckedGroups = slices.DeleteFunc(r.uncheckedGroups, func(group kv.GroupID) bool {
+			return check.comparedGroups[group] || r.verifier.loop.Directory.Groups[group].IsRemoved()
+		})
+		isComplete := !routes.IsUnresolved && len(r.uncheckedGroups) == 0 && len(check.silentNodes) == 0
 		if !isComplete && r.verifier.loop.Now < deadline && !r.isCancelled.Load() {
 			r.verifier.runAfter(retryInterval, func() { r.checkRoutes(deadline) })
 			return
 		}
-		if len(uncheckedGroups) > 0 {
-			r.addObstacle("the routes of group_ids=%v: each lacks a leaseholder or is in a handover", uncheckedGroups)
+		if len(r.uncheckedGroups) > 0 {
+			r.addObstacle("the routes of group_ids=%v: each lacks a leaseholder or is in a handover", r.uncheckedGroups)
 		}
 		if len(check.silentNodes) > 0 {
 			r.addObstacle("the directories of node_ids=%v: they do not respond", check.silentNodes)

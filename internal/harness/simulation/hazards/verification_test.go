@@ -208,3 +208,39 @@ func TestVerificationNamesAStoppedNodeAndComparesTheOtherGroups(t *testing.T) {
 		t.Fatalf("report=%+v, expected verified groups, no difference and obstacle=%q", report, expected)
 	}
 }
+
+func TestVerificationComparesTheRoutesOfGroupsWhoseHandoverWaits(t *testing.T) {
+	s := startScriptWithShortRetention(t).openSavings()
+	s.holdMessages(messages{class: matchKinds(wire.KindHandoverOffer)})
+	s.requestHandover(bobSavings, s.findGroup(carol))
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 0)
+	requireEqual(s, "handover_count", len(s.cluster.GetLatestDirectory().Handovers), 1)
+}
+
+func TestVerificationContinuesAfterAHandoverBeforeItsFirstPage(t *testing.T) {
+	s := startScript(t).openSavings()
+	follower := s.listMembersOfBob()[1]
+	requests := s.recordMessages(messages{class: matchKinds(wire.KindVerification), from: s.observer, to: follower})
+	var report *verification.Report
+	s.observer.GetNode().StartVerification(kv.MakeSpanSet([]kv.Span{kv.MakePointSpan([]byte(bob))}), verification.KeepNeither, func(final verification.Report) { report = &final })
+	// The first request is for the routes, and the second for the state of the replica.
+	s.requireSuccess(s.cluster.RunUntil(stepTimeout, func() bool { return len(requests.envelopes) == 2 }))
+	held := s.holdMessages(messages{class: matchKinds(wire.KindVerification), to: s.observer})
+	s.handOver(bobSavings, carol)
+	s.awaitDirectory(s.observer)
+	requireEqual(s, "is_done", report != nil, false)
+	held.releaseMessages()
+	s.requireSuccess(s.cluster.RunUntil(convergenceTimeout, func() bool { return report != nil }))
+	requireEqual(s, "obstacles", strings.Join(report.Obstacles, "; "), "")
+}
+
+func TestReadOfARowThatTheLeaseholderLacksIsRight(t *testing.T) {
+	s := startScript(t).openSavings()
+	s.waitUntilConverged()
+	held := s.holdMessages(verificationMessages)
+	s.listMembersOfBob()[0].ClearRows(savingsSpan)
+	testcheck.ExpectFailure(t, "A row that an earlier release lost on one replica is missing until verification reaches it", s.checkSavings())
+	held.releaseMessages()
+	s.runFor(detectionPeriod)
+	s.requireSuccess(s.checkSavings())
+}
