@@ -99,7 +99,6 @@ func (c *connection) run(pool *pool) error {
 	var group sync.WaitGroup
 	group.Go(c.sendFrames)
 	group.Go(func() { c.cancel(c.receiveFrames()) })
-	group.Go(func() { c.monitorRollbacks(pool) })
 	c.cancel(c.monitorSilence(pool))
 	failure := fmt.Errorf("lost contact with address=%s: %w", c.node.address, context.Cause(c.ctx))
 	c.failCalls(failure)

@@ -2,35 +2,18 @@ package client
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
-
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// idleState enforces Config.IdleTimeout. A node would count the transfer of a large response as a pause.
+// idleState enforces Config.IdleTimeout. A node cannot tell a pause from the transfer
+// of a large message, so it applies that timeout only to a connection without heartbeats.
 type idleState struct {
 	mutex sync.Mutex
 	timer *time.Timer
 	// pausedAt is zero during a call and after the transaction. Otherwise, the timer may read the stepPipeline.
 	pausedAt time.Time
 	failure  error
-}
-
-// chooseNodeIdleTimeout leaves the timeout to idleState where monitorRollbacks can reach the node. A load balancer may
-// never choose that node, so it keeps the timeout there, unless the transaction is large or its earlier attempts took as long.
-func (p *stepPipeline) chooseNodeIdleTimeout() time.Duration {
-	if timeout := p.db.config.IdleTimeout; !p.connection.hasRegisteredAddress() && !p.state.isUpload && time.Since(p.state.firstBeganAt) < timeout {
-		return timeout
-	}
-	return parakvv1.MaxTimeout
-}
-
-func (c *connection) hasRegisteredAddress() bool {
-	return slices.ContainsFunc(c.identity.Nodes, func(member *parakvv1.NodeAddress) bool {
-		return member.NodeId == c.identity.NodeId && member.Address == c.node.address
-	})
 }
 
 // startPause follows each call that leaves the transaction open.

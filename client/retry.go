@@ -86,8 +86,6 @@ type attemptState struct {
 	// isUpload is set for a large batch, and for a transaction whose first step is large.
 	isUpload bool
 	priority uint64
-	// firstBeganAt is when the first attempt of an interactive transaction began.
-	firstBeganAt time.Time
 	// conflictKeys have aborted earlier attempts.
 	conflictKeys map[string]struct{}
 	// node got the latest attempt. The next attempt prefers another node.

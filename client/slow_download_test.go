@@ -44,25 +44,6 @@ func startSlowDownload(t *testing.T, db *DB) <-chan error {
 	return result
 }
 
-func TestRollbackOvertakesADownload(t *testing.T) {
-	for name, endTransaction := range map[string]func(*Transaction){
-		"rollback":     (*Transaction).Rollback,
-		"idle timeout": func(*Transaction) { time.Sleep(parakvv1.DefaultIdleTimeout - time.Second) },
-	} {
-		runSubtestInVirtualTime(t, name, func(t *testing.T) {
-			cluster := startFakeCluster(t, "a")
-			db := connectThroughSlowDownlink(t, cluster)
-			txn := beginTransaction(t, db)
-			testcheck.RequireNoError(t, dropValue(txn.GetForUpdate(t.Context(), keyA)))
-			download := startSlowDownload(t, db)
-			endTransaction(txn)
-			time.Sleep(time.Second)
-			requireEqual(t, "rollback count", len(cluster.listRequests(isRollback)), 1)
-			testcheck.RequireNoError(t, <-download)
-		})
-	}
-}
-
 // checkCommitBehindDownload returns an error if a successful commit returns late.
 func checkCommitBehindDownload(t *testing.T, startDownload func(*testing.T, *DB) <-chan error, zones ...string) (violation error) {
 	const timeout = time.Second
@@ -105,31 +86,6 @@ func TestOverdueCommitKeepsItsResponseWhileAllConnectionsDownload(t *testing.T) 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		testcheck.RequireNoError(t, dropValue(db.Put(ctx, keyA, someValue)))
-	})
-}
-
-func TestRollbackThatReachesOnlyOtherNodesBacksOff(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		cluster := startFakeCluster(t, "a", "b")
-		cluster.setHandler(respondWithLargeValues)
-		balancer := startLoadBalancer(t, cluster)
-		balancer.downlinkBytesPerSecond.Store(50_000)
-		db := cluster.connect(t, Config{Endpoints: []string{balancer.address}, DisableDiscovery: true, SilenceTimeout: defaultSilenceTimeout})
-		txn := beginTransaction(t, db)
-		testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, make([]byte, largeRequestBytes)))
-		testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
-		balancer.backend.Store(cluster.nodes[1])
-		startSlowDownload(t, db)
-		txn.Rollback()
-		time.Sleep(15 * time.Second)
-		if dialCount, maxDialCount := balancer.connectionCount.Load()-1, int64(10*quickReplacementCount); dialCount > maxDialCount {
-			t.Errorf("dial_count=%d, expected at most %d", dialCount, maxDialCount)
-		}
-		var violation error
-		if timeout := getIdleTimeout(cluster.listRequests(isAnyRequest)[0].Request); timeout > db.config.IdleTimeout && len(cluster.listRequests(isRollback)) == 0 {
-			violation = fmt.Errorf("the node has no rollback, and idle_timeout=%v", timeout)
-		}
-		testcheck.ExpectFailure(t, "A load balancer can keep a rollback from its node", violation)
 	})
 }
 

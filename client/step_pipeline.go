@@ -142,12 +142,9 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 	connection.openTransactionCount.Add(1)
 	p.markEnded = sync.OnceFunc(func() { connection.openTransactionCount.Add(-1) })
 	p.stopAutoRollback = context.AfterFunc(p.ctx, p.sendRollback)
-	if p.state.firstBeganAt.IsZero() {
-		p.state.firstBeganAt = time.Now()
-	}
 	step.Begin = &parakvv1.BeginTransaction{
 		Options:                 p.db.buildOptions(p.state.priority),
-		IdleTimeoutMicroseconds: uint64(p.chooseNodeIdleTimeout().Microseconds()),
+		IdleTimeoutMicroseconds: uint64(p.db.config.IdleTimeout.Microseconds()),
 		SendsHeartbeats:         true,
 	}
 	connection.extendHeartbeats(p.deadline)
@@ -173,12 +170,8 @@ func (p *stepPipeline) rollBack() {
 func (p *stepPipeline) sendRollback() {
 	defer p.markEnded()
 	// An error means that the stream is closed, which rolls back as well.
-	_, _ = p.connection.startCall(buildRollbackRequest(p.id))
-}
-
-func buildRollbackRequest(id TransactionID) *parakvv1.Request {
-	return &parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
-		TransactionId: id,
+	_, _ = p.connection.startCall(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
+		TransactionId: p.id,
 		Action:        &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}},
-	}}}
+	}}})
 }

@@ -1,6 +1,6 @@
 # A slow download behind a proxy never commits
 
-**Found by** a model that wrote none of the code, attacking [the restored idle timeout](rollback-never-reaches-its-node-behind-a-balancer.md). It is still open.
+**Found by** a model that wrote none of the code, attacking [the restored idle timeout](rollback-never-reaches-its-node-behind-a-balancer.md). [The limit on blocking](one-limit-on-blocking.md) later closed it.
 
 **Symptom.** A transaction reads 4 MB in 18 s, and then writes. Every call fails with a definite error after 30 s. On 98315f1, the finder's script fails in the same way.
 69727fa2 had fixed that, and abfce016 brought it back behind a proxy.

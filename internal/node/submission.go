@@ -20,8 +20,8 @@ type Submission struct {
 	// Rejection, if set, fails the request and aborts its transaction. The request is
 	// ambiguous instead if that transaction may have committed.
 	Rejection *parakvv1.Error
-	// WasClientSilent is set if the client has recently sent nothing for so long that it would lose its locks.
-	WasClientSilent bool
+	// Connection is the one on which Request arrived, or nil.
+	Connection *coordinator.Connection
 	// Caller may get its response within SubmitAll.
 	Caller coordinator.Caller
 
@@ -142,6 +142,9 @@ func (s *Submission) AdmitWait() bool {
 func (s *Submission) AdmitRows(responseBytes int) *parakvv1.Error {
 	return coordinator.AdmitRows(s.Caller, responseBytes)
 }
+
+// GetConnection implements coordinator.ConnectedCaller.
+func (s *Submission) GetConnection() *coordinator.Connection { return s.Connection }
 
 // Release implements coordinator.Caller. Only the node calls it.
 func (s *Submission) Release() { s.Caller.Release() }

@@ -93,7 +93,7 @@ func startLongUpload(ctx context.Context, t *testing.T, db *client.DB, upload *s
 	return valueCount * parakvv1.MaxValueBytes
 }
 
-func TestRollbackOvertakesAnUpload(t *testing.T) {
+func TestWaiterGetsALockWhoseRollbackIsBehindAnUpload(t *testing.T) {
 	for name, usesGRPC := range map[string]bool{"direct": false, "gRPC": true} {
 		t.Run(name, func(t *testing.T) {
 			ctx := newTimeoutContext(t, conditionTimeout)

@@ -108,34 +108,6 @@ func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 	})
 }
 
-func TestMissingHeartbeatsRollBackOnlyTheTransactionsThatAnnouncedThem(t *testing.T) {
-	retryOnBothStreams(t, func(t *testing.T, node testNode, stream parakvv1.KeyValue_MultiplexClient) error {
-		key, checkRecoveryAbort := newKeyFactory(), newRecoveryAbortCheck(t, node)
-		silentID, plainID, begin := node.createTransactionID(key("a")), node.createTransactionID(key("b")), makeLongBegin()
-		begin.SendsHeartbeats = true
-		waitForLocks(t, sharedCluster, false)
-		sendRequests(t, stream, makeStepRequest(plainID, makeLongBegin(), makeWriteStep(makePut(key("b"), "plain"))))
-		receiveResponses(t, stream, 1)
-		waitForLocks(t, sharedCluster, true)
-		// The step locks one key and waits for the other, so only its abort gives it a response.
-		waitingStep := makeGetStep(key("b"))
-		waitingStep.Operations = []*parakvv1.Operation{makePut(key("a"), "silent")}
-		sendRequests(t, stream, makeStepRequest(silentID, begin, waitingStep))
-		failure := receiveResponses(t, stream, 1)[0].GetError()
-		sendRequests(t, stream, makeStepRequest(plainID, nil, makeCommitStep()))
-		if err := checkRecoveryAbort(receiveResponses(t, stream, 1)[0]); err != nil {
-			return err
-		}
-		if failure.GetReason() != parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || !strings.Contains(failure.Message, "no heartbeat") {
-			t.Fatalf("failure=%v, expected UNAVAILABLE for the missing heartbeats", failure)
-		}
-		waitForLocks(t, sharedCluster, false)
-		node.requireValue(key("a"), "")
-		node.requireValue(key("b"), "plain")
-		return nil
-	})
-}
-
 func TestHeartbeatsOfTheGoClientKeepAnIdleTransactionOpen(t *testing.T) {
 	db, err := client.Connect(t.Context(), client.Config{Endpoints: sharedCluster.Endpoints, IdleTimeout: conditionTimeout, TransactionTimeout: conditionTimeout})
 	requireNoError(t, err)

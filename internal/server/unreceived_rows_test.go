@@ -2,10 +2,7 @@ package server_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,106 +48,43 @@ func TestMultiplexShedsReadsOfTransactionsByAbortingThem(t *testing.T) {
 	})
 }
 
-// synchronizedStream allows concurrent calls of Send.
-type synchronizedStream struct {
-	parakvv1.KeyValue_MultiplexClient
-	sendMutex sync.Mutex
-}
-
-func (s *synchronizedStream) Send(frame *parakvv1.RequestFrame) error {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	return s.KeyValue_MultiplexClient.Send(frame)
-}
-
-// startHeartbeats sends request every 50 ms, until the returned function is called.
-func startHeartbeats(stream parakvv1.KeyValue_MultiplexClient, request *parakvv1.Request) (stop func() (sentCount int, err error)) {
-	request.TimeoutMicroseconds = uint64(conditionTimeout.Microseconds())
-	var (
-		sender    sync.WaitGroup
-		isStopped atomic.Bool
-		sentCount int
-		err       error
-	)
-	sender.Go(func() {
-		for ; err == nil && !isStopped.Load(); sentCount++ {
-			time.Sleep(50 * time.Millisecond)
-			err = stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{request}})
-		}
-	})
-	return func() (int, error) {
-		isStopped.Store(true)
-		sender.Wait()
-		return sentCount, err
-	}
-}
-
-func countLocksAndRecoveryAborts(t *testing.T) (lockCount, abortCount uint64) {
-	for _, endpoint := range sharedCluster.Endpoints {
-		node := connectNode(t, endpoint)
-		nodeStatus := node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetInitialized)
-		node.connection.Close()
-		lockCount += nodeStatus.LockCount
-		abortCount += nodeStatus.EventCounts["recovery_no_record"]
-	}
-	return lockCount, abortCount
-}
-
-func TestUnreadInputKeepsNoTransactionOfASilentClientOpen(t *testing.T) {
-	retryOnBothStreams(t, checkSilenceBehindUnreadInput)
-}
-
-// checkSilenceBehindUnreadInput returns an error if the lock disappeared for another reason than
-// the client's silence. Nodes that lack CPU time start recoveries and transfer leases.
-func checkSilenceBehindUnreadInput(t *testing.T, node testNode, stream parakvv1.KeyValue_MultiplexClient) error {
+// The node does not read a stream whose client leaves its responses unreceived, and so sees none of its heartbeats.
+func TestUnreadStreamLosesOnlyTheTransactionThatBlocksARequest(t *testing.T) {
 	// The responses exceed the 16 MiB at which the node stops reading, plus the buffers of the transport.
-	const largeReadCount = 48
-	key, largeValue := newKeyFactory(), strings.Repeat("v", parakvv1.MaxValueBytes)
-	node.commitPuts(makePut(key("large"), largeValue))
-	waitForLocks(t, sharedCluster, false)
-	begin := makeLongBegin()
-	begin.SendsHeartbeats = true
-	stream = &synchronizedStream{KeyValue_MultiplexClient: stream}
-	_, previousAbortCount := countLocksAndRecoveryAborts(t)
-	id := node.createTransactionID(key("a"))
-	sendRequests(t, stream, makeStepRequest(id, begin, makeWriteStep(makePut(key("a"), "v"))))
-	// The node reads none of these requests while its responses wait, but their arrival counts.
-	// They continue until the lock is observed, because a busy node's status can take longer than the silence limit.
-	stopHeartbeats := startHeartbeats(stream, makeGetRequest(key("absent")))
-	defer func() { _, _ = stopHeartbeats() }()
-	for range largeReadCount {
-		sendRequests(t, stream, makeGetRequest(key("large")))
-		// This read paces the others. A burst would delay the nodes' messages until they suspect each other.
-		node.requireValue(key("large"), largeValue)
-	}
-	time.Sleep(2 * time.Second)
-	var lockCount, abortCount uint64
-	waitUntil(t, func() error {
-		if lockCount, abortCount = countLocksAndRecoveryAborts(t); lockCount == 0 && abortCount == previousAbortCount {
-			return errors.New("lock_count=0, although the client sends heartbeats and recovery aborted nothing")
+	const largeReadCount, idleTimeout = 48, 3 * time.Second
+	endpoint := startDedicatedCluster(t).Endpoints[0]
+	node, largeValue := connectNode(t, endpoint), strings.Repeat("v", parakvv1.MaxValueBytes)
+	for name, stream := range map[string]parakvv1.KeyValue_MultiplexClient{"Multiplex": node.openMultiplex(t.Context()), "direct": openDirectStream(t, endpoint)} {
+		key := newKeyFactory()
+		node.commitPuts(makePut(key("large"), largeValue))
+		var commits []*parakvv1.Request
+		for _, lockedKey := range [][]byte{key("a"), key("b")} {
+			id, step := node.createTransactionID(lockedKey), makeGetStep(lockedKey)
+			step.GetGet().ForUpdate = true
+			begin := &parakvv1.BeginTransaction{SendsHeartbeats: true, IdleTimeoutMicroseconds: uint64(idleTimeout.Microseconds())}
+			requireNoError(t, exchangeRequest(stream, makeStepRequest(id, begin, step)))
+			commit := makeStepRequest(id, nil, makeCommitStep(makePut(lockedKey, "written")))
+			commit.RequestId = uint64(len(commits) + 1)
+			commits = append(commits, commit)
 		}
-		return nil
-	})
-	if lockCount == 0 {
-		return errors.New("recovery aborted the transaction before its lock was observed")
-	}
-	heartbeatCount, err := stopHeartbeats()
-	requireNoError(t, err)
-	waitForLocks(t, sharedCluster, false)
-	// The commit's error names the cause of the abort. A node's status also omits the lock during a lease transfer.
-	commit := makeStepRequest(id, nil, makeCommitStep())
-	commit.RequestId, commit.TimeoutMicroseconds = 1, uint64(conditionTimeout.Microseconds())
-	requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{commit}}))
-	// The stream is intact, so it was not its failure that released the lock.
-	for responseCount := 0; responseCount < 2+largeReadCount+heartbeatCount; {
-		frame, err := stream.Recv()
-		requireNoError(t, err)
-		responseCount += len(frame.Responses)
-		for _, response := range frame.Responses {
-			if response.RequestId == commit.RequestId && !strings.Contains(response.GetError().GetMessage(), "no heartbeat") {
-				return fmt.Errorf("the commit has response=%v, expected an abort for missing heartbeats", response)
+		for range largeReadCount {
+			requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{makeGetRequest(key("large"))}}))
+			node.requireValue(key("large"), largeValue) // This read paces the others.
+		}
+		node.commitPuts(makePut(key("a"), "rival"))
+		time.Sleep(idleTimeout + time.Second)
+		requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: commits}))
+		failures := map[uint64]*parakvv1.Error{}
+		for responseCount := 0; responseCount < largeReadCount+len(commits); {
+			frame, err := stream.Recv()
+			requireNoError(t, err)
+			responseCount += len(frame.Responses)
+			for _, response := range frame.Responses {
+				failures[response.RequestId] = response.GetError()
 			}
 		}
+		if !strings.Contains(failures[1].GetMessage(), "blocking_limit") || failures[2] != nil {
+			t.Errorf("%s: failures=%v, expected an abort at the blocking limit for request 1 and a commit for request 2", name, failures)
+		}
 	}
-	return nil
 }

@@ -195,7 +195,7 @@ type ErrorReason int32
 
 const (
 	ErrorReason_ERROR_REASON_UNSPECIFIED ErrorReason = 0
-	// Retry with a new transaction ID and the same priority.
+	// Retry with a new transaction ID and the latest Error.priority.
 	ErrorReason_ERROR_REASON_CONFLICT         ErrorReason = 1
 	ErrorReason_ERROR_REASON_CONDITION_FAILED ErrorReason = 2
 	// A range did not respond in time, a transaction timed out, or the transaction
@@ -1529,7 +1529,7 @@ type BeginTransaction struct {
 	// The longest pause between steps. Zero is 5 seconds.
 	IdleTimeoutMicroseconds uint64 `protobuf:"varint,2,opt,name=idle_timeout_microseconds,json=idleTimeoutMicroseconds,proto3" json:"idle_timeout_microseconds,omitempty"`
 	// Promises a frame, such as a ping, at least every 250 ms while the transaction is open. The
-	// node aborts it if it holds locks after 800 ms of silence on the stream. Transact ignores this.
+	// idle timeout then counts only the silence of the stream. Transact ignores this.
 	SendsHeartbeats bool `protobuf:"varint,3,opt,name=sends_heartbeats,json=sendsHeartbeats,proto3" json:"sends_heartbeats,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -20,6 +20,7 @@ var (
 	TransactionAborted   = defineEvent("transaction_aborted")
 	TransactionAmbiguous = defineEvent("transaction_ambiguous")
 	TransactionWounded   = defineEvent("transaction_wounded")
+	BlockingLimitReached = defineEvent("blocking_limit_reached")
 	TransactionTimedOut  = defineEvent("transaction_timed_out")
 	OneEntryCommit       = defineEvent("one_entry_commit")
 	AbortFoundCommitted  = defineEvent("abort_found_committed")

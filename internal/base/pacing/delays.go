@@ -17,6 +17,8 @@ const (
 	// SweepInterval is the period of a leaseholder's timers, and so the longest that a
 	// resolution waits for an entry that is proposed anyway.
 	SweepInterval = 20 * time.Millisecond
+	// BlockingReportInterval spaces a leaseholder's reports that an open transaction blocks a request.
+	BlockingReportInterval = 2 * SweepInterval
 
 	// WatchDelay is the age at which a call or a lock is no longer explained by batching.
 	WatchDelay = 2*minLinkGap + responseAllowance

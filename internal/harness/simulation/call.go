@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // responseGracePeriod is how long after a request's timeout a running node may respond.
@@ -48,7 +50,10 @@ func (call *Call) followsExit(invoked time.Duration) bool {
 // Submit sends a request from a client in the host's zone. The requests to one
 // host arrive in order. The cluster fails if a running node responds to a request
 // twice or long after its timeout.
-func (h *Host) Submit(request *parakvv1.Request) *Call {
+func (h *Host) Submit(request *parakvv1.Request) *Call { return h.submitOnConnection(request, nil) }
+
+// submitOnConnection accepts a nil connection.
+func (h *Host) submitOnConnection(request *parakvv1.Request, connection *coordinator.Connection) *Call {
 	c, p := h.cluster, h.process
 	call := &Call{Submitted: c.now, host: h, timeout: cmp.Or(time.Duration(request.TimeoutMicroseconds)*time.Microsecond, parakvv1.DefaultRequestTimeout)}
 	if call.maxLatency = call.timeout + responseGracePeriod; request.GetCommitBatch() != nil || request.GetStep() != nil {
@@ -69,7 +74,11 @@ func (h *Host) Submit(request *parakvv1.Request) *Call {
 		p.requireResponse(call, requestID)
 		call.precedesContact = !p.node.IsReady()
 		p.assignMissingID(request, call.timeout)
-		p.node.Submit(request, func(response *parakvv1.Response) { p.sendResponse(call, requestID, response) })
+		if connection != nil {
+			p.node.RecordActivity(connection)
+		}
+		caller := coordinator.Respond(func(response *parakvv1.Response) { p.sendResponse(call, requestID, response) })
+		p.node.SubmitAll([]*node.Submission{{Request: request, RequestBytes: request.SizeVT(), Connection: connection, Caller: caller}}, node.AnyLoop)
 	})
 	return call
 }

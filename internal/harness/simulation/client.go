@@ -26,6 +26,7 @@ type client struct {
 	// scope confines the current action to one partition, if it is not nil.
 	scope         *int
 	excludedHosts []*Host
+	connections   map[*Host]*Connection
 	// priority is the priority of the last conflict, which the next attempt inherits.
 	priority uint64
 }
@@ -41,7 +42,7 @@ type attempt struct {
 func (w *workload) startClient(body func(*client)) {
 	w.clientCount++
 	w.cluster.startTask(func(t *task) {
-		body(&client{workload: w, task: t})
+		body(&client{workload: w, task: t, connections: map[*Host]*Connection{}})
 		w.clientCount--
 	})
 }
@@ -71,7 +72,10 @@ func (c *client) beginAttempt() *attempt {
 
 func (c *client) submitRequest(host *Host, timeout time.Duration, request *parakvv1.Request) *Call {
 	request.TimeoutMicroseconds = uint64(timeout.Microseconds())
-	return host.Submit(request)
+	if c.connections[host] == nil {
+		c.connections[host] = host.Connect()
+	}
+	return c.connections[host].Submit(request)
 }
 
 // awaitCall returns the response, or nil if the node stopped or stayed silent.
@@ -114,6 +118,9 @@ func isRejection(failure *parakvv1.Error) bool {
 // checkErrorReason fails the run on an error that a valid request cannot get.
 func (c *client) checkErrorReason(failure *parakvv1.Error) {
 	c.counts[failure.Reason.String()]++
+	if failure.GetLimit().GetName() == "max_blocking_time_milliseconds" {
+		return
+	}
 	switch failure.Reason {
 	case parakvv1.ErrorReason_ERROR_REASON_UNSPECIFIED, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED:
 		c.cluster.recordFailure("a valid request failed: %v", failure)

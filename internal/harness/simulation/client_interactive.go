@@ -33,6 +33,10 @@ func (c *client) runInteractive() {
 		return
 	}
 	c.startConcurrentQuery(t.attempt)
+	if r.sampleChance(0.3) {
+		// Only the blocking limit or its deadline then ends an abandoned transaction.
+		t.begin.IdleTimeoutMicroseconds, t.begin.SendsHeartbeats = 0, r.sampleChance(0.5)
+	}
 	for range r.sampleInteger(1, 4) {
 		if !sampleElement(r, t.appendToList, t.appendToList, t.getKeys, t.scanPages, t.writeKeys)() {
 			t.rollBack()
@@ -40,6 +44,8 @@ func (c *client) runInteractive() {
 		}
 		if r.sampleChance(0.1) {
 			c.task.sleep(r.sampleDuration(time.Millisecond, 100*time.Millisecond))
+		} else if r.sampleChance(0.02) {
+			c.task.sleep(r.sampleDuration(500*time.Millisecond, 2*time.Second))
 		}
 	}
 	switch sample := r.Float64(); {

@@ -31,7 +31,6 @@ const (
 	KindHandoverOffer
 	KindHandoverReport
 	KindPrepareBatch
-	KindReleaseReservations
 	KindClockEcho
 	KindReadChanges
 )

@@ -15,7 +15,6 @@ func init() {
 	register[Validate]()
 	register[ValidateResult]()
 	register[ReadClock]()
-	register[ReleaseReservations]()
 	register[ClockResult]()
 	register[HistoryExpired]()
 }
@@ -261,12 +260,3 @@ func (m *HistoryExpired) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.Timestamp)
 	codec.Fixed(c, &m.Horizon)
 }
-
-// ReleaseReservations drops the in-memory locks of a transaction that has sent no Prepare. Its response is Done.
-type ReleaseReservations struct {
-	ID kv.TransactionID
-}
-
-func (*ReleaseReservations) GetKind() Kind { return KindReleaseReservations }
-
-func (m *ReleaseReservations) Code(c *codec.Codec) { m.ID.Code(c) }

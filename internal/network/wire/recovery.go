@@ -32,6 +32,8 @@ type Push struct {
 	IsAwaited, NeedsResolution bool
 	// ReadTimestamp, if set, asks a transaction that is not yet staged to commit above it, and for Progress at once.
 	ReadTimestamp hlc.Timestamp
+	// BlockedKey, if set, only reports that a request of any priority waits for the lock on that key.
+	BlockedKey []byte
 }
 
 func (*Push) GetKind() Kind { return KindPush }
@@ -43,6 +45,7 @@ func (m *Push) Code(c *codec.Codec) {
 	c.Bool(&m.IsAwaited)
 	c.Bool(&m.NeedsResolution)
 	codec.Uint(c, &m.ReadTimestamp)
+	c.Bytes(&m.BlockedKey)
 }
 
 // Progress tells a leaseholder that a transaction has committed at Timestamp, or else that it can

@@ -43,13 +43,14 @@ func WaitForCallback[Result any](ctx context.Context, b *Backend, start func(cal
 	return result, err
 }
 
-// executeRequest submits a request with the timeout of ctx, and waits for its response. It sets RequestBytes, WasClientSilent and Caller.
+// executeRequest submits a request with the timeout of ctx, and waits for its response. It sets RequestBytes, Connection and Caller.
 func (b *Backend) executeRequest(ctx context.Context, submission *node.Submission) (*parakvv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
 	submission.Request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
-	submission.RequestBytes, submission.WasClientSilent = submission.Request.SizeVT(), getConnection(ctx).silence.isRecent()
+	submission.RequestBytes, submission.Connection = submission.Request.SizeVT(), &getConnection(ctx).client
+	b.node.RecordActivity(submission.Connection)
 	response, err := WaitForCallback(ctx, b, func(respond func(*parakvv1.Response)) {
 		submission.Caller = coordinator.Respond(func(response *parakvv1.Response) {
 			if !coordinator.HasRows(response) {
@@ -63,9 +64,6 @@ func (b *Backend) executeRequest(ctx context.Context, submission *node.Submissio
 		return nil, err
 	}
 	if failure := response.GetError(); failure != nil {
-		if step := submission.Request.GetStep(); step != nil {
-			b.silentAborts.observeFailure(step.TransactionId, failure)
-		}
 		return nil, ConvertError(failure)
 	}
 	if coordinator.HasRows(response) {

@@ -45,7 +45,6 @@ type directStream struct {
 	// Whoever sets isFlushing owns output.
 	needsFlush, isFlushing atomic.Bool
 	output                 []byte
-	writtenBytes           atomic.Int64
 }
 
 // unflushedStreams has the streams with queued responses. Each loop flushes them
@@ -98,7 +97,7 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 	}
 	stream.account = f.openBufferAccount(connection.RemoteAddr(), stream.socket.End)
 	defer stream.account.close()
-	stream.getTraffic = stream.sampleTraffic
+	stream.client.Address = connection.RemoteAddr().String()
 	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
@@ -108,14 +107,6 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 		f.Logger.Debug("direct stream ended", "cause", cause)
 	}
 	stream.socket.Close()
-}
-
-// sampleTraffic first ends a pause whose limit is no longer exceeded. finishFlush would never do that
-// for a client that has vanished, whose unread input would then count as a heartbeat at every check.
-func (s *directStream) sampleTraffic() streamTraffic {
-	s.updateReading()
-	unreadBytes := s.socket.CountUnreadBytes()
-	return streamTraffic{hasUnreadInput: unreadBytes > 0, inputBytes: unreadBytes, outputBytes: s.writtenBytes.Load()}
 }
 
 // scheduleFlush needs no wake-up for a response, which comes from a loop.
@@ -143,7 +134,7 @@ func (s *directStream) GetFreeSpace() []byte {
 
 // Consume implements poller.Stream.
 func (s *directStream) Consume(byteCount int) error {
-	if s.hasReceived.Store(true); s.protocolError != "" {
+	if s.protocolError != "" {
 		return nil
 	}
 	s.finishRead(s.decodeFrames(byteCount, func(frame *decodedFrame) { s.submitFrame(frame, false) }))
@@ -226,6 +217,7 @@ func (s *directStream) updateReading() {
 	defer s.mutex.Unlock()
 	if s.failure == nil && s.isPaused != (s.isAtLimit() || s.isDecoding.Load()) {
 		s.isPaused = !s.isPaused
+		s.setInputPaused(s.isPaused)
 		s.socket.SetReading(!s.isPaused)
 	}
 }
@@ -281,7 +273,6 @@ func (s *directStream) writeOutput(data []byte, timeout time.Duration) []byte {
 		s.socket.End(err)
 		return nil
 	}
-	s.writtenBytes.Add(int64(byteCount))
 	return data[byteCount:]
 }
 

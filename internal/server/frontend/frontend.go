@@ -45,9 +45,8 @@ type Backend struct {
 	// pollers has one per shard.
 	pollers []*poller.Poller
 	// socketUsers is held for reading while a direct stream uses a poller.
-	socketUsers  sync.RWMutex
-	unflushed    unflushedStreams
-	silentAborts silentAborts
+	socketUsers sync.RWMutex
+	unflushed   unflushedStreams
 }
 
 // NewBackend takes a node that runs until ctx ends, and the pollers of its shards.

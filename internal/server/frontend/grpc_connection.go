@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
+
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 // grpcConnection counts the bytes that gRPC has received and not yet decoded. gRPC does not report or limit
@@ -22,12 +24,10 @@ type grpcConnection struct {
 	unread         []byte
 	openedStreamID uint32
 	callCount      atomic.Int64
-	pingState
-
-	// outputMutex also orders the writes to Conn.
-	outputMutex sync.Mutex
-	output      frameScanner
-	isPingDue   bool
+	// output belongs to gRPC's writer.
+	output frameScanner
+	// client is shared by the unary and Transact calls. Each Multiplex stream has its own.
+	client coordinator.Connection
 
 	mutex sync.Mutex
 	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.
@@ -36,8 +36,8 @@ type grpcConnection struct {
 
 // streamInput counts the messages of one stream, with their prefixes.
 type streamInput struct {
-	receivedBytes, undecodedBytes int
-	upload                        *upload
+	undecodedBytes int
+	upload         *upload
 	// onInput may be nil. It runs on gRPC's reader, with the mutex of the connection held.
 	onInput func(undecodedBytes int)
 }
@@ -57,7 +57,9 @@ func (a accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, crede
 		return nil, nil, err
 	}
 	account := a.frontend.openBufferAccount(socket.RemoteAddr(), func(error) { socket.Close() })
-	return &grpcConnection{Conn: socket, account: account, input: frameScanner{remainingBytes: http2PrefaceBytes}, streams: map[uint32]*streamInput{}}, info, nil
+	connection := &grpcConnection{Conn: socket, account: account, input: frameScanner{remainingBytes: http2PrefaceBytes}, streams: map[uint32]*streamInput{}}
+	connection.client.Address = socket.RemoteAddr().String()
+	return connection, info, nil
 }
 
 // connectionAddress leads from the peer.Peer of a call to its connection.
@@ -91,7 +93,7 @@ func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
 		input = buffer[:byteCount]
 	}
 	part := c.input.scanPart(input[:min(len(input), len(buffer))])
-	switch c.observeInput(part, input[:part.byteCount]); part.frameType {
+	switch part.frameType {
 	case http2HeadersType:
 		c.openedStreamID = part.streamID
 	case http2ResetType:
@@ -108,9 +110,6 @@ func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
 }
 
 func (c *grpcConnection) Write(output []byte) (int, error) {
-	c.outputMutex.Lock()
-	defer c.outputMutex.Unlock()
-	c.outputOffset.Add(int64(len(output)))
 	for remaining := output; len(remaining) > 0; {
 		part := c.output.scanPart(remaining)
 		if part.frameType == http2ResetType || (part.frameType == http2HeadersType && part.flags&http2EndStreamFlag != 0) {
@@ -118,11 +117,7 @@ func (c *grpcConnection) Write(output []byte) (int, error) {
 		}
 		remaining = remaining[part.byteCount:]
 	}
-	byteCount, err := c.Conn.Write(output)
-	if err != nil {
-		return byteCount, err
-	}
-	return byteCount, c.writeDuePing()
+	return c.Conn.Write(output)
 }
 
 // trackCall must run on gRPC's reader, as a tap handler does. It returns the context of the call.
@@ -138,7 +133,6 @@ func (c *grpcConnection) addInput(streamID uint32, byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if stream := c.streams[streamID]; stream != nil {
-		stream.receivedBytes += max(byteCount, 0)
 		stream.undecodedBytes += byteCount
 		c.account.addBytes(byteCount)
 		stream.upload.recordSize(stream.undecodedBytes-byteCount, stream.undecodedBytes)
@@ -165,17 +159,6 @@ func (c *grpcConnection) endStream(streamID uint32) {
 		stream.upload.recordSize(stream.undecodedBytes, 0)
 		delete(c.streams, streamID)
 	}
-}
-
-// getTraffic takes the context of a call.
-func (c *grpcConnection) getTraffic(ctx context.Context, hasUnreadInput bool) streamTraffic {
-	traffic := streamTraffic{hasUnreadInput: hasUnreadInput, outputBytes: c.outputOffset.Load()}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if stream := c.streams[ctx.Value(streamIDKey{}).(uint32)]; stream != nil {
-		traffic.inputBytes = stream.receivedBytes
-	}
-	return traffic
 }
 
 // inputObserver is the stats.Handler that reports each decoded message to its grpcConnection.

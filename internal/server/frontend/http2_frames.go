@@ -7,16 +7,12 @@ const (
 	http2PrefaceBytes = 24
 	http2HeaderBytes  = 9
 
-	http2DataType         = 0
-	http2HeadersType      = 1
-	http2ResetType        = 3
-	http2PingType         = 6
-	http2ContinuationType = 9
+	http2DataType    = 0
+	http2HeadersType = 1
+	http2ResetType   = 3
 
-	http2EndStreamFlag  = 0x1
-	http2AckFlag        = 0x1
-	http2EndHeadersFlag = 0x4
-	http2PaddedFlag     = 0x8
+	http2EndStreamFlag = 0x1
+	http2PaddedFlag    = 0x8
 )
 
 // framePart is consecutive bytes of one HTTP/2 frame.
@@ -65,10 +61,4 @@ func (s *frameScanner) scanHeader(input []byte) (part framePart) {
 	}
 	part.byteCount = byteCount
 	return part
-}
-
-// canInsertFrame reports whether the scanned bytes end outside a frame and outside a header block.
-func (s *frameScanner) canInsertFrame() bool {
-	isHeaderFrame := s.frame.frameType == http2HeadersType || s.frame.frameType == http2ContinuationType
-	return s.headerBytes == 0 && s.remainingBytes == 0 && (!isHeaderFrame || s.frame.flags&http2EndHeadersFlag != 0)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -28,12 +27,11 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	}
 	defer release()
 	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
-	requests.connection = getConnection(stream.Context())
-	requests.connection.watchInput(stream.Context(), requests.reportProgress)
-	var isSubmitting atomic.Bool
-	requests.getTraffic = func() streamTraffic { return requests.connection.getTraffic(stream.Context(), isSubmitting.Load()) }
+	connection := getConnection(stream.Context())
+	requests.client.Address = connection.client.Address
+	connection.watchInput(stream.Context(), requests.reportProgress)
 	// Returning cancels the stream, which ends the receiver.
-	go receiveFrames(stream, requests, &isSubmitting)
+	go receiveFrames(stream, requests)
 	for err == nil {
 		<-senderWakeup
 		requests.takeQueued()
@@ -45,7 +43,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 
 // receiveFrames blocks while the stream is at a limit, so gRPC's flow control
 // stops the client.
-func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestStream, isSubmitting *atomic.Bool) {
+func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestStream) {
 	defer requests.rollBackOpenTransactions()
 	var frame decodedFrame
 	limited := limitedMessage{message: &frame}
@@ -61,10 +59,7 @@ func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestSt
 			requests.fail(status.Error(codes.ResourceExhausted, limited.rejection.Message))
 			return
 		}
-		requests.hasReceived.Store(true)
-		isSubmitting.Store(true)
 		requests.submitFrame(&frame, true)
-		isSubmitting.Store(false)
 	}
 }
 

@@ -58,17 +58,10 @@ type requestStream struct {
 	pinged wakeup
 	// readingLoop reads the stream. It is node.AnyLoop if a goroutine does.
 	readingLoop int
-	// hasReceived is set when input arrives, and cleared by watchHeartbeats. getTraffic also covers input that has not set it yet.
-	hasReceived atomic.Bool
-	getTraffic  func() streamTraffic
 	// acceptsProgressFrames stays set after a frame with that field. progressSentAt belongs to the reader of the socket.
 	acceptsProgressFrames atomic.Bool
 	progressSentAt        time.Time
-	// partialFrameReportCount counts the progress frames since the latest complete frame or restartIdleTimeouts.
-	partialFrameReportCount atomic.Int32
-	// connection is nil for a direct stream.
-	connection *grpcConnection
-	silence    silenceRecord
+	client                coordinator.Connection
 	// submissions belongs to the receiver.
 	submissions []*node.Submission
 	// These three belong to the sender. trailer has the fields that follow the responses,
@@ -84,9 +77,8 @@ type requestStream struct {
 	queue                                  []queuedFrame
 	spareFrames                            []encodedFrame
 	// unsentBytes counts queue and the responses that the sender has taken from it.
-	unsentBytes          int
-	transactions         openTransactions
-	isWatchingHeartbeats bool
+	unsentBytes  int
+	transactions openTransactions
 	// closeCause ends the stream once every request has its response. It is
 	// io.EOF after the client's last frame.
 	closeCause error
@@ -107,6 +99,7 @@ func (r *requestStream) open(f *Frontend, b *Backend, role certs.Role, wakeSende
 	}
 	r.backend, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = b, role, wakeSender, openTransactions{}, &r.mutex
 	r.id, r.metrics, r.pinged = coordinator.StreamID(lastStreamID.Add(1)), f.Metrics, newWakeup()
+	b.node.RecordActivity(&r.client)
 	stopFailing := context.AfterFunc(b.ctx, func() { r.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(f.Draining, func() { r.closeAfterResponses(errShuttingDown) })
 	return func() {
@@ -165,6 +158,12 @@ func (r *requestStream) isAtLimit() bool {
 	return r.failure == nil && (r.exceedsActiveLimits(factor) || r.unsentBytes > pauseUnsentBytes)
 }
 
+// setInputPaused keeps the heartbeats that the node leaves unread from counting as missing.
+func (r *requestStream) setInputPaused(isPaused bool) {
+	r.backend.node.RecordActivity(&r.client)
+	r.client.SetInputPaused(isPaused)
+}
+
 // exceedsActiveLimits requires mutex. It multiplies the limits by factor.
 func (r *requestStream) exceedsActiveLimits(factor int) bool {
 	return r.activeRequestCount >= factor*maxActiveRequestCount || r.activeRequestBytes > factor*maxActiveRequestBytes
@@ -187,9 +186,6 @@ func (r *requestStream) submitFrame(frame *decodedFrame, mayWait bool) {
 	if frame.acceptsProgressFrames {
 		r.acceptsProgressFrames.Store(true)
 	}
-	if r.partialFrameReportCount.Load() > 0 {
-		r.partialFrameReportCount.Store(0)
-	}
 	if len(frame.requests) == 0 {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -211,7 +207,9 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for mayWait && r.isAtLimit() {
+		r.setInputPaused(true)
 		r.capacityFreed.Wait()
+		r.setInputPaused(false)
 	}
 	for _, request := range requests {
 		if r.failure != nil || (mayWait && r.isAtLimit()) {
@@ -220,7 +218,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 		acceptedCount++
 		request.stream, request.submission.Stream = r, r.id
 		request.submission.Rejection = r.admitRequest(&request.message)
-		request.submission.WasClientSilent = request.message.GetStep() != nil && r.wasClientSilent()
+		request.submission.Connection = &r.client
 		r.activeRequestCount++
 		r.activeRequestBytes += request.submission.RequestBytes
 	}
@@ -237,12 +235,7 @@ func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error 
 	case len(r.transactions) > 0 && r.exceedsActiveLimits(1) && !node.ReleasesLocks(request):
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has too many unanswered requests: request_count=%d request_bytes=%d", r.activeRequestCount, r.activeRequestBytes)
 	case step.GetBegin() != nil:
-		r.backend.silentAborts.observeBegin(step.TransactionId, &r.silence)
-		if (step.Begin.SendsHeartbeats || r.connection != nil) && !r.isWatchingHeartbeats {
-			r.isWatchingHeartbeats = true
-			go r.watchHeartbeats()
-		}
-		return r.transactions.addTransaction(step.TransactionId, step.Begin.SendsHeartbeats, r.backend.node.ReadClusterTime)
+		return r.transactions.addTransaction(step.TransactionId, r.backend.node.ReadClusterTime)
 	default:
 		return nil
 	}

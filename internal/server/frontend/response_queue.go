@@ -134,13 +134,14 @@ func (r *requestStream) queuePing() {
 // progressInterval is below the time after which the Go client pings.
 const progressInterval = 50 * time.Millisecond
 
-// reportProgress follows each arrival of input. A client would otherwise take a slow upload, which delays its pings, for a silent node.
+// reportProgress follows each arrival of input. A slow upload delays the client's
+// pings, so the node and the client would otherwise take each other for silent.
 func (r *requestStream) reportProgress(undecodedBytes int) {
+	r.backend.node.RecordActivity(&r.client)
 	if budget.IsSmall(undecodedBytes) || !r.acceptsProgressFrames.Load() || time.Since(r.progressSentAt) < progressInterval {
 		return
 	}
 	r.progressSentAt = time.Now()
-	r.partialFrameReportCount.Add(1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queuePing()

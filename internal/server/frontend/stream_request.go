@@ -52,7 +52,6 @@ func (r *streamRequest) Respond(response *parakvv1.Response) {
 	var endedID []byte
 	if step := r.message.GetStep(); step != nil && (isFinalStep(step) || response.GetError() != nil) {
 		endedID = step.TransactionId
-		r.stream.backend.silentAborts.observeFailure(endedID, response.GetError())
 	}
 	r.stream.queueResponse(response, r.submission.RequestBytes, endedID)
 }

@@ -42,9 +42,8 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	var counter coordinator.StepCounter
 	rejection := counter.CountStep(step)
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
-	b.silentAborts.observeBegin(transactionID, &getConnection(stream.Context()).silence)
+	step.Begin.SendsHeartbeats = false // Transact has no frames without a step.
 	defer b.rollBackTransaction(transactionID)
-	defer getConnection(stream.Context()).watchSilence(func() { b.abortSilentTransaction(transactionID) })()
 	defer context.AfterFunc(getUpload(stream.Context()).refusal, func() { b.abortTransaction(transactionID, newUploadRefusal()) })()
 
 	reader := s.startStepReader(stream, counter)

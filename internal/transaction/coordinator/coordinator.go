@@ -180,7 +180,7 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 		c.respondInOrder(encodedID, s, MakeAmbiguous(parakvv1.NewError(reasonInvalid, "transaction_id %v was already used", meta.ID), encodedID))
 		return nil
 	case begin != nil:
-		t, failure = c.begin(meta, encodedID, begin, !s.isBatch)
+		t, failure = c.begin(meta, encodedID, begin, s)
 	case s.isRollback:
 		c.respondInOrder(encodedID, s, nil)
 		return nil
@@ -196,8 +196,8 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 	return t
 }
 
-func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction, isInteractive bool) (*transaction, *parakvv1.Error) {
-	now := c.context.Clock.Now()
+func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction, first *step) (*transaction, *parakvv1.Error) {
+	now, isInteractive := c.context.Clock.Now(), !first.isBatch
 	protocol := begin.GetOptions().GetCommitProtocol()
 	switch {
 	case !c.isOwnID(&meta):
@@ -230,6 +230,9 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 		t.afterTimestamp = after
 	}
 	t.idleTimeout = GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout)
+	t.connection = getConnection(first.caller)
+	t.sendsHeartbeats = begin.GetSendsHeartbeats() && t.connection != nil
+	t.blocking.abortCount = decodeAbortCount(begin.GetOptions().GetPriority())
 	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))
 	if t.isInteractive = isInteractive; isInteractive {
 		c.conflictLimit.openCount++

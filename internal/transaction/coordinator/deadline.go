@@ -73,7 +73,11 @@ func (t *transaction) getNextCheckTime(clusterTime hlc.Timestamp) time.Duration 
 	}
 	checkAt := min(now+maxCheckInterval, now+t.abortAfter.Sub(clusterTime), now+t.idleTimeout)
 	if len(t.steps) == 0 {
-		checkAt = min(checkAt, t.idleSince+t.idleTimeout)
+		checkAt = min(checkAt, t.getIdleDeadline())
+	}
+	if t.hasWaited && t.connection != nil && t.isKeptOpen() {
+		// From then on, another event loop may mark the connection as silent.
+		checkAt = min(checkAt, t.connection.getActivityTime()+t.getBlockingLimit())
 	}
 	if t.commitDeadline != 0 {
 		checkAt = min(checkAt, t.commitDeadline-2*t.getMinCommitTimeout())

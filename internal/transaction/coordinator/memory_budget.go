@@ -36,11 +36,14 @@ func (u *memoryUsage) getBudgetedBytes() int {
 	return 0
 }
 
-// reserveBytes fails if other transactions fill the budget. A transaction that is
-// not yet large gets half of it, so that new ones cannot keep all from finishing.
+// getAdmissionBytes returns the use of the budget at which no further transaction may
+// become large. It is half of the budget, so that new ones cannot keep all from finishing.
+func (c *Coordinator) getAdmissionBytes() int { return c.memoryBudget.LargeBytes / 2 }
+
+// reserveBytes fails if other transactions fill the budget.
 func (t *transaction) reserveBytes(byteCount int) *parakvv1.Error {
 	if total := t.retainedBytes + byteCount; !budget.IsSmall(total) && byteCount > 0 {
-		limit := t.memoryBudget.LargeBytes / 2
+		limit := t.getAdmissionBytes()
 		if t.isLarge() {
 			limit = t.memoryBudget.LargeBytes
 		}

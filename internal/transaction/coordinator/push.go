@@ -30,6 +30,10 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 		c.sendToGroup(sender, &wire.Stale{ID: push.ID})
 	}
 	switch {
+	case push.BlockedKey != nil:
+		if t != nil {
+			t.handleBlockingReport(push.BlockedKey)
+		}
 	case push.IsAwaited:
 		if t != nil && push.WoundKey != nil {
 			t.abortStalledCommit(push.WoundKey)
@@ -72,6 +76,7 @@ func (t *transaction) checkCutOffCalls() {
 	}
 	for call := range t.calls.IterateOutstanding() {
 		if t.router.HasBeenCutOff(call.Group, maxCutOffWait) {
+			t.hasUnreachableGroup = true
 			t.abort(newUnavailableError(t.router, call.Group))
 			return
 		}

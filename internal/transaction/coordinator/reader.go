@@ -78,6 +78,9 @@ func (r *reader) newReadError(group kv.GroupID, response wire.Message) *parakvv1
 	if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
 		return r.newExpiredError(expired)
 	}
+	if r.transaction != nil && r.router.IsCutOff(group) {
+		r.markGroupUnreachable(r.transaction.ID)
+	}
 	return newUnavailableError(r.router, group)
 }
 

@@ -92,8 +92,11 @@ type transaction struct {
 	order         stepOrder
 	// isClientDone is set once a commit or rollback has its response.
 	isClientDone bool
-	// wasClientSilent is set by AbortSilentTransaction.
-	wasClientSilent bool
+	// connection may be nil, unless sendsHeartbeats is set.
+	connection      *Connection
+	sendsHeartbeats bool
+	// hasUnreachableGroup is set if the transaction fails at a group that this node cannot reach.
+	hasUnreachableGroup bool
 	// hasWaited is set once a call has waited for a lock.
 	hasWaited bool
 	calls     router.CallSet
@@ -104,6 +107,7 @@ type transaction struct {
 	commitDeadline time.Duration
 	woundKey       []byte
 	woundedAt      time.Duration
+	blocking       blockingState
 
 	operations []*parakvv1.Operation
 	size       parakvv1.TransactionSize
@@ -208,7 +212,7 @@ func (t *transaction) startStep(s *step) {
 	if !t.applyOperations(s.operations) {
 		return
 	}
-	if t.machine.CountUnreplicated() >= maxPipelinedCount || (!s.isCommit && t.defersLocks(s)) {
+	if t.machine.CountUnreplicated() >= maxPipelinedCount {
 		t.written = t.written[:0] // The commit sends all unsent keys.
 	}
 	if !t.startPieces(s) {
@@ -305,8 +309,7 @@ func (t *transaction) checkWound() {
 	if t.woundKey == nil || !t.getState().CanAbort() {
 		return
 	}
-	isKeptOpen := t.getState() == commitstate.Open && (len(t.steps) == 0 || !t.steps[0].isCommit)
-	if t.calls.IsWaiting() || (isKeptOpen && t.context.Now-t.woundedAt >= woundGracePeriod) {
+	if t.calls.IsWaiting() || (t.isKeptOpen() && t.context.Now-t.woundedAt >= woundGracePeriod) {
 		t.context.Metrics.Count(metrics.TransactionWounded)
 		t.abort(newConflictError(t.woundKey, "an older transaction needs the lock on"))
 	}
@@ -334,11 +337,13 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit", t.meta.ID))
 	case t.isCommitLate(t.getMinCommitTimeout()):
 		t.abortLateCommit()
-	case len(t.steps) == 0 && now-t.idleSince >= t.idleTimeout:
+	case len(t.steps) == 0 && now >= t.getIdleDeadline():
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was idle for longer than idle_timeout=%v", t.meta.ID, t.idleTimeout))
 	default:
 		t.checkWound()
 		t.checkCutOffCalls()
+		t.checkSilentWaiter()
+		t.checkIdleMemory()
 	}
 }

@@ -166,9 +166,6 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 		l.handleRead(body, body.Reader, caller)
 	case *wire.ReadChanges:
 		l.handleReadChanges(body, caller)
-	case *wire.ReleaseReservations:
-		l.releaseReservations(body.ID)
-		l.Context.Respond(caller, &wire.Done{})
 	case *wire.UpdateDirectory:
 		l.handleDirectoryUpdate(body, caller)
 	case *wire.Locate:

@@ -149,20 +149,6 @@ func TestFreshReadIncludesAnEarlierAddThatCommitsAboveLaterOnes(t *testing.T) {
 	g.requireReadValue(read, "111")
 }
 
-func TestReleaseOfReservationsHasNoEffectAfterAPrepare(t *testing.T) {
-	g := startGroup(t)
-	reserver, read := g.makePrepare(makePut("alice", "1")), makeFreshRead("alice")
-	read.Reader, read.Reserve = &reserver.Transaction, true
-	g.requireReadValue(g.sendRequest(read), "")
-	g.sendRequest(reserver)
-	write := g.sendRequest(g.makePrepare(makePut("alice", "2")))
-	for range 2 { // The Prepare is first proposed, and then applied.
-		requireResponse[*wire.Done](g, g.sendRequest(&wire.ReleaseReservations{ID: reserver.Transaction.ID}))
-		g.applyEntries()
-		g.requirePending(write)
-	}
-}
-
 // The event loop answers no ping until its batch ends.
 func TestBurstOfLargeReadsYieldsTheEventLoop(t *testing.T) {
 	const maxBatchBytes = 32 << 20

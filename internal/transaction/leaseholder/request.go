@@ -37,6 +37,8 @@ type request struct {
 	woundedAllAt hlc.Timestamp
 	// woundedStalledAt is the time of the latest wounds of woundStalledBlockers, or zero.
 	woundedStalledAt time.Duration
+	// reportedAllAt is when reportBlockers last covered all locks that the request needs, or zero.
+	reportedAllAt time.Duration
 	// claimsAll is set once a span or a second key has blocked the request.
 	claimsAll bool
 	// reservationPace is set once a reservation of spans has waited for another, and mustYield until it has then paused.

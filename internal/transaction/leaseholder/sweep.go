@@ -39,9 +39,11 @@ const (
 // monotonic, and zero is never.
 type staleness struct {
 	pushedAt, nextWoundAt time.Duration
-	staleSince            time.Duration
-	nextRecoveryAt        time.Duration
-	recovery              *router.Call
+	// reportedAt is that of the latest message of reportBlocker.
+	reportedAt     time.Duration
+	staleSince     time.Duration
+	nextRecoveryAt time.Duration
+	recovery       *router.Call
 	// isOverdue is set if no recovery can be expected to start at the record now:
 	// the coordinator does not know the transaction, or it predates this term.
 	isOverdue bool
@@ -104,6 +106,9 @@ func (l *Leaseholder) Tick() {
 	l.waitingReservations = slices.DeleteFunc(l.waitingReservations, func(r *request) bool { return r.hasResponse })
 	l.woundStalledScanBlockers()
 	l.locks.RetryWoken()
+	for _, r := range l.waiting {
+		l.reportBlockers(r)
+	}
 	l.checkCoordinators()
 }
 

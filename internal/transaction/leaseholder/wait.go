@@ -60,15 +60,20 @@ func (l *Leaseholder) enforceClaims(r *request) {
 		r.visitKeyLocks(func(key []byte, mode locktable.Mode) { l.locks.ClaimKey(&r.Waiter, key, mode) })
 		l.locks.ClaimSpans(&r.Waiter, r.listLockedSpans())
 	}
-	if l.woundBlocker(r); r.mustWoundAll() {
-		wound := l.startWounds(r)
-		r.visitKeyLocks(func(key []byte, mode locktable.Mode) { l.locks.VisitConflictingHolders(r.Owner, key, mode, wound) })
-		if r.GetClaimMode() == locktable.ModeBound {
-			l.locks.VisitConflictingHolders(r.Owner, r.blockedKey, locktable.ModeBound, wound)
-		}
-		if spans := r.listLockedSpans(); len(spans) > 0 {
-			l.locks.VisitReadBlockers(r.Owner, spans, hlc.MaxTimestamp, wound)
-		}
+	l.woundBlocker(r)
+	if r.mustWoundAll() {
+		l.visitConflictingHolders(r, l.startWounds(r))
+	}
+}
+
+// visitConflictingHolders visits the locks that conflict with any lock that the request needs.
+func (l *Leaseholder) visitConflictingHolders(r *request, visit func(holder *locktable.Owner, key []byte)) {
+	r.visitKeyLocks(func(key []byte, mode locktable.Mode) { l.locks.VisitConflictingHolders(r.Owner, key, mode, visit) })
+	if r.GetClaimMode() == locktable.ModeBound {
+		l.locks.VisitConflictingHolders(r.Owner, r.blockedKey, locktable.ModeBound, visit)
+	}
+	if spans := r.listLockedSpans(); len(spans) > 0 {
+		l.locks.VisitReadBlockers(r.Owner, spans, hlc.MaxTimestamp, visit)
 	}
 }
 

@@ -3,6 +3,7 @@ package router
 import (
 	"iter"
 	"slices"
+	"time"
 )
 
 // CallSet tracks the calls of one operation, so that they can be cancelled together.
@@ -55,4 +56,9 @@ func (s *CallSet) IterateOutstanding() iter.Seq[*Call] {
 // IsWaiting reports whether any outstanding request waits for a lock.
 func (s *CallSet) IsWaiting() bool {
 	return slices.ContainsFunc(s.calls, func(c *Call) bool { return c.id != 0 && c.waiting })
+}
+
+// HasStalledCall reports whether any outstanding request has no leaseholder to go to, or was sent before sentBefore.
+func (s *CallSet) HasStalledCall(sentBefore time.Duration) bool {
+	return slices.ContainsFunc(s.calls, func(c *Call) bool { return c.id != 0 && (c.target == 0 || c.sentAt < sentBefore) })
 }

@@ -184,6 +184,8 @@ type transaction struct {
 	// begin is nil once the first step is sent.
 	begin     *parakvv1.BeginTransaction
 	stepCount uint32
+	// connection, if set, carries the steps.
+	connection *simulation.Connection
 }
 
 // createTransaction sends nothing. Its priority is the time of its first request.
@@ -233,7 +235,11 @@ func (t *transaction) submitBatch(batch ...*parakvv1.Operation) *transaction {
 func (t *transaction) submitStep(step *parakvv1.TransactionStep) call {
 	t.stepCount++
 	step.TransactionId, step.StepNumber, step.Begin, t.begin = t.id, t.stepCount, t.begin, nil
-	return t.script.submitRequest(t.host, &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}})
+	request := &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}
+	if t.connection != nil {
+		return call{t.connection.Submit(request), t.script}
+	}
+	return t.script.submitRequest(t.host, request)
 }
 
 // submitWrites pipelines writes.

@@ -25,7 +25,7 @@ func TestRetriesOnACutOffCoordinatorStarveNoWriter(t *testing.T) {
 						if !attempt.IsDone() || s.cluster.Now() < attempt.Completed+backoff {
 							continue
 						}
-						priorities[index] = cmp.Or(priorities[index], attempt.Response.GetError().GetPriority())
+						priorities[index] = cmp.Or(attempt.Response.GetError().GetPriority(), priorities[index])
 					}
 					retry := s.beginTransaction(s.coordinator, alice)
 					retry.begin.Options = &parakvv1.TransactionOptions{Priority: priorities[index]}
@@ -42,12 +42,7 @@ func TestRetriesOnACutOffCoordinatorStarveNoWriter(t *testing.T) {
 		}
 		return nil
 	}
-	t.Run("4 clients", func(t *testing.T) {
-		if err := checkWithClients(t, 4); err != nil {
-			t.Fatal(err)
-		}
-	})
-	t.Run("60 clients", func(t *testing.T) {
-		testcheck.ExpectFailure(t, "Retries that need an unreachable group can starve a healthy key", checkWithClients(t, 60))
-	})
+	for _, clientCount := range []int{4, 60} {
+		t.Run(fmt.Sprintf("%d clients", clientCount), func(t *testing.T) { testcheck.RequireNoError(t, checkWithClients(t, clientCount)) })
+	}
 }

@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
+)
+
+// Connection is one client's connection to a host. The node sees which requests share it.
+type Connection struct {
+	host  *Host
+	state *coordinator.Connection
+	// process is the one that state belongs to.
+	process *process
+}
+
+// Connect returns a new connection, which reconnects by itself after a restart of the host.
+func (h *Host) Connect() *Connection { return &Connection{host: h} }
+
+func (c *Connection) getState() *coordinator.Connection {
+	if c.state == nil || c.process != c.host.process {
+		c.state, c.process = &coordinator.Connection{Address: "simulated-client"}, c.host.process
+	}
+	return c.state
+}
+
+// Submit is Host.Submit on this connection.
+func (c *Connection) Submit(request *parakvv1.Request) *Call {
+	return c.host.submitOnConnection(request, c.getState())
+}
+
+// SendHeartbeat sends a frame without requests.
+func (c *Connection) SendHeartbeat() {
+	state, p := c.getState(), c.host.process
+	if p != nil {
+		p.schedule(localDelay, func() { p.node.RecordActivity(state) })
+	}
+}

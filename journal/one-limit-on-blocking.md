@@ -1,0 +1,17 @@
+# One limit on blocking replaces the detection of silent clients
+
+**Problem.** A live client's open transaction on a fee account stopped every transfer, because only older waiters wound. Silent clients had their own
+machinery: pings beneath gRPC, deferred locks, retries recognized by record key, and rollbacks on a second connection. Six known issues were gaps in it.
+
+**Decision.** Leaseholders report each open holder that a request waits for, and its coordinator aborts it after 800 ms of such reports. The limit doubles through
+`Error.priority`, whose node bits now count those aborts. The promise is a bound on the waiter's time: locks that nobody needs stay until the idle timeout.
+
+| Option | Result |
+|---|---|
+| Mark a connection as silent only if it sent nothing for the whole limit | Failed: a transfer behind 40 queued transactions took 1.63 s of virtual time, since the last one arrived 40 ms after the first |
+| Mark it at every abort, until its next input | Kept: under 1 s |
+| Count silence without a mark if the client promised heartbeats | Kept, because a Go client has a connection per node: five connections take under 1 s |
+| The node counts all time between steps as idle | Rejected without a trial: slow transfers would abort. With heartbeats, only the connection's silence counts |
+| Delete the scanner of HTTP/2 frames too | Not done: it writes nothing, and is the only bound on the bytes that gRPC has not decoded |
+
+**Cost.** A paused client on generated stubs that waits on N connections can still hold a key for N limits in turn.
