@@ -5,4 +5,3 @@ Each commit is in the history of main, without its changes. Cherry-pick it, with
 | Commit | Design | State |
 |---|---|---|
 | ffd6a11e and its six predecessors | Timestamp bounds, paged filters and larger caches for cold reads | Storage tests pass. The cost on small data is unmeasured |
-| ae9fdcd7 | One limit on blocking instead of the detection of silent clients | Its test results are unconfirmed |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -242,4 +243,28 @@ func TestIdleTimeoutWithHeartbeatsCountsOnlySilence(t *testing.T) {
 	requireEqual(s, "lock_count", s.awaitLeaseholder(alice).LockCount, 1)
 	s.runFor(idleTimeout + maxReleaseDelay)
 	requireEqual(s, "lock_count", s.awaitLeaseholder(alice).LockCount, 0)
+}
+
+func TestFullMemoryBudgetEvictsOnlyIdleLargeTransactions(t *testing.T) {
+	s := startScript(t)
+	small := s.beginTransaction(s.coordinator, bob).submitWrites(makeAdd(bob, 10))
+	large := s.openLargeTransactions(s.coordinator, alice, limits.CoordinatorBudgetBytes/2)
+	runWithActiveClients := func(active []*transaction) {
+		for range 8 {
+			for _, open := range active {
+				open.submitWrites().awaitSuccess()
+			}
+			s.runFor(blockingLimit / 4)
+		}
+	}
+	runWithActiveClients(large)
+	s.submitBatch(s.coordinator, makePut(carol, largestValue)).requireOverload("max_unfinished_transaction_bytes")
+	s.requireEventCount("blocking_limit_reached", 0)
+
+	runWithActiveClients(large[2:])
+	s.requireEventCount("blocking_limit_reached", 2)
+	s.submitBatch(s.coordinator, makePut(carol, largestValue)).requireCommit()
+	for _, survivor := range append(large[2:], small) {
+		survivor.submitWrites().awaitSuccess()
+	}
 }

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
@@ -104,4 +107,34 @@ func TestStreamWithoutHeartbeatsLosesItsLockToAWaiter(t *testing.T) {
 	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
 		requireAbortOfBlockingTransaction(t, func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }, new(sync.Mutex))
 	})
+}
+
+// setMaxBlockingTime returns once the node at endpoint applies the setting.
+func setMaxBlockingTime(t *testing.T, endpoint string, limit time.Duration) {
+	var pool adminclient.Pool
+	defer pool.Close()
+	changes := &parakvv1.ClusterSettings{MaxBlockingTimeMicroseconds: new(uint64(limit.Microseconds()))}
+	requireNoError(t, getError(pool.NewPlacement([]string{endpoint}).SetClusterSettings(t.Context(), changes)))
+	requireNoError(t, getError(parakvv1.NewClusterClient(connectNode(t, endpoint).connection).GetSettings(t.Context(), &parakvv1.GetSettingsRequest{})))
+}
+
+func TestGoClientRetriesABlockingTransactionUpToTheSetting(t *testing.T) {
+	endpoint := startDedicatedCluster(t).Endpoints[0]
+	setMaxBlockingTime(t, endpoint, 1600*time.Millisecond)
+	config := client.Config{Endpoints: []string{endpoint}, DisableDiscovery: true, IdleTimeout: conditionTimeout, TransactionTimeout: conditionTimeout, SilenceTimeout: conditionTimeout}
+	db, err := client.Connect(t.Context(), config)
+	requireNoError(t, err)
+	defer db.Close()
+	node, key, attemptCount := connectNode(t, endpoint), newKeyFactory()("a"), 0
+	_, err = db.RunTransaction(t.Context(), func(txn *client.Transaction) error {
+		attemptCount++
+		requireNoError(t, getError(txn.GetForUpdate(t.Context(), key)))
+		node.commitPuts(makePut(key, "rival"))
+		return txn.Put(t.Context(), key, []byte("blocker"))
+	})
+	if !errors.Is(err, client.ErrLimitExceeded) || attemptCount != 2 {
+		t.Errorf("error=%v and attempt_count=%d, expected ErrLimitExceeded after the limits of 800 ms and 1.6 s", err, attemptCount)
+	}
+	testcheck.CheckErrorText(t, err, "max-blocking-time")
+	node.requireValue(key, "rival")
 }
