@@ -7,6 +7,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
@@ -36,6 +37,14 @@ func (t *transaction) readUntilDone(other call, interval time.Duration) *parakvv
 		}
 	}
 	return nil
+}
+
+// beginLongTransaction is beginTransaction for a retry whose blocking limit has reached the cluster's max-blocking-time.
+func (s *script) beginLongTransaction(host *simulation.Host, recordKey string) *transaction {
+	open := s.beginTransaction(host, recordKey)
+	priority := hlc.MakeTimestamp(host.GetNode().ReadClusterTime().Microseconds(), hlc.MaxNodeID)
+	open.begin.Options = &parakvv1.TransactionOptions{Priority: uint64(priority)}
+	return open
 }
 
 func (s *script) beginOnConnection(connection *simulation.Connection, sendsHeartbeats bool) *transaction {

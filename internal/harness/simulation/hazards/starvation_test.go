@@ -14,7 +14,7 @@ func (s *script) startOverlappingAdds(holdTime time.Duration) (stop func()) {
 	var startAdd func()
 	startAdd = func() {
 		if !isStopped {
-			add := s.beginTransaction(s.rival, bob).submitWrites(makeAdd(alice, 1))
+			add := s.beginLongTransaction(s.rival, bob).submitWrites(makeAdd(alice, 1))
 			s.cluster.Schedule(holdTime, func() { add.submitCommit() })
 			s.cluster.Schedule(holdTime/5, startAdd)
 		}

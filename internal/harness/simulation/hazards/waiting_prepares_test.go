@@ -8,7 +8,7 @@ import (
 func TestTransactionHasABoundedNumberOfWaitingPrepares(t *testing.T) {
 	const stepCount = 10_000
 	s := startScript(t)
-	holder := s.beginTransaction(s.rival, bob).submitWrites(makePut(bob, "0"))
+	holder := s.beginLongTransaction(s.rival, bob).submitWrites(makePut(bob, "0"))
 	s.awaitLockCount(bob, 1)
 	waiter := s.beginTransaction(s.coordinator, alice)
 	for range stepCount {
