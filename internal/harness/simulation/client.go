@@ -35,8 +35,8 @@ type client struct {
 type attempt struct {
 	history.Transaction
 	id []byte
-	// isForwarded is set if the request went to another node than that of its ID.
-	isForwarded bool
+	// forwardedTo is the node of the ID, if the request went to another one.
+	forwardedTo *Host
 }
 
 func (w *workload) startClient(body func(*client)) {
@@ -190,7 +190,9 @@ func (c *client) commitBatchWithTimeout(operations []history.Operation, timeout 
 	}
 	if a.id != nil && c.random.sampleChance(0.1) {
 		receiver := c.sampleHost()
-		host, a.isForwarded = receiver, receiver != host
+		if receiver != host {
+			host, a.forwardedTo = receiver, host
+		}
 	}
 	if c.needsMarker(a) {
 		a.Operations = append(a.Operations, c.createMarker())
@@ -245,8 +247,8 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 // the node's late response is judged instead: with contact, it must be definite and true.
 func (c *client) judgeAmbiguity(a *attempt, call *Call) {
 	hasLostContact := func() bool {
-		return (c.injector.hasDisruptionSince(a.Invoked) && (a.isForwarded || c.injector.contacts.hasLostContact(call.host, a.Invoked))) ||
-			(a.isForwarded && call.precedesContact) ||
+		return (c.injector.hasDisruptionSince(a.Invoked) && c.injector.contacts.hasLostContact(call.host, a.Invoked)) ||
+			(a.forwardedTo != nil && c.hasLostCoordinator(a, call)) ||
 			call.host.decommissionedAt >= a.Invoked || call.followsExit(a.Invoked) || c.hasOutcomeExpired(call.Response.GetError().GetTransactionId())
 	}
 	if call.IsDone() && call.Completed < call.Submitted+call.timeout+silenceTimeout {
@@ -271,6 +273,17 @@ func (c *client) judgeAmbiguity(a *attempt, call *Call) {
 	if call.IsDone() {
 		call.onCompletion()
 	}
+}
+
+// hasLostCoordinator reports whether the receiver of a forwarded commit may have lacked contact with
+// the node of its ID, or that node with a majority.
+func (c *client) hasLostCoordinator(a *attempt, call *Call) bool {
+	coordinator, contacts := a.forwardedTo, &c.injector.contacts
+	if call.precedesContact || coordinator.decommissionedAt >= a.Invoked || coordinator.exitedAt >= a.Invoked {
+		return true
+	}
+	return c.injector.hasDisruptionSince(a.Invoked) &&
+		(contacts.hasLostContact(coordinator, a.Invoked) || contacts.wasLinkBroken(call.host, coordinator, a.Invoked))
 }
 
 // hasOutcomeExpired is true only with a retention of seconds, which a failover or a step of cluster time can outlast.

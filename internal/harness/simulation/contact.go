@@ -56,3 +56,8 @@ func (l *contactLog) hasLostContact(coordinator *Host, since time.Duration) bool
 		return true
 	})
 }
+
+// wasLinkBroken reports whether a fault has broken either direction of a link since the given time.
+func (l *contactLog) wasLinkBroken(first, second *Host, since time.Duration) bool {
+	return max(l.brokenUntil[[2]*Host{first, second}], l.brokenUntil[[2]*Host{second, first}]) > since
+}
