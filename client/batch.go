@@ -102,9 +102,13 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	if state.observeFailure(response); state.priority == 0 && err != nil && isResponseMissing(err) {
 		state.priority = commit.estimatePriority()
 	}
-	return db.concludeCommit(ctx, commit, response.GetCommitBatch(), err, func() []string {
+	result, err := db.concludeCommit(ctx, commit, response.GetCommitBatch(), err, func() []string {
 		return appendWrittenKeys(nil, operations)
 	})
+	if err == nil {
+		result.Balances = fillBalances(appendUnknownBalances(nil, operations, 0), response.GetCommitBatch())
+	}
+	return result, err
 }
 
 // chooseRecordKey returns the first written key, so that the transaction record

@@ -84,6 +84,9 @@ type ConditionFailedError struct {
 	CurrentValue          []byte
 	CurrentValueTruncated bool
 	ReadTimestamp         Timestamp
+	// CommitTimestamp is that of the transaction that last wrote Key. It is zero unless Exists is set, and for the
+	// transaction's own write. After FailureKeyExists on an idempotency key, it is that of the original request.
+	CommitTimestamp Timestamp
 }
 
 func (e *ConditionFailedError) Error() string {
@@ -158,6 +161,7 @@ func convertError(failure *parakvv1.Error) error {
 			CurrentValue:          condition.GetCurrentValue(),
 			CurrentValueTruncated: condition.GetCurrentValueTruncated(),
 			ReadTimestamp:         Timestamp(condition.GetReadTimestamp()),
+			CommitTimestamp:       Timestamp(condition.GetCommitTimestamp()),
 		}
 	case parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED:
 		limit := failure.Limit

@@ -12,6 +12,7 @@ type Operation struct {
 	hasMinimum        bool
 	allowNegative     bool
 	createIfAbsent    bool
+	withResult        bool
 }
 
 // Put sets key to value.

@@ -49,7 +49,7 @@ func validateOperations(operations []Operation, size *parakvv1.TransactionSize) 
 func (o *Operation) fillMessage(message *parakvv1.Operation) {
 	message.Type, message.Key, message.Value = o.operationType, o.key, o.value
 	message.Delta, message.AllowNegative, message.CreateIfAbsent = o.delta, o.allowNegative, o.createIfAbsent
-	message.OriginalTimestamp, message.Minimum = uint64(o.originalTimestamp), nil
+	message.OriginalTimestamp, message.WithResult, message.Minimum = uint64(o.originalTimestamp), o.withResult, nil
 }
 
 // convertOperations returns a buffer that aliases the keys and values until it is released.

@@ -21,6 +21,9 @@ type Transaction struct {
 	steps       stepPipeline
 	size        parakvv1.TransactionSize
 	writtenKeys []string
+	// balances are those that Commit returns, for operationCount operations so far.
+	balances       []Balance
+	operationCount int
 	// failure is the first error, or ErrTransactionDone.
 	failure error
 }
@@ -108,6 +111,8 @@ func (t *Transaction) Apply(ctx context.Context, operations ...Operation) error 
 			return err
 		}
 		t.writtenKeys = appendWrittenKeys(t.writtenKeys, operations)
+		t.balances = appendUnknownBalances(t.balances, operations, t.operationCount)
+		t.operationCount += len(operations)
 		return t.steps.send(ctx, chooseRecordKey(operations), &parakvv1.TransactionStep{Operations: buffer.messages}, t.steps.deadline)
 	})
 }
@@ -160,6 +165,9 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 		}
 		response, err := t.steps.waitForLast(ctx)
 		result, err = t.db.concludeCommit(ctx, commit, response.GetCommit(), err, func() []string { return t.writtenKeys })
+		if err == nil {
+			result.Balances = fillBalances(t.balances, response.GetCommit())
+		}
 		return err
 	})
 	result.AttemptCount = 1

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -12,6 +13,15 @@ import (
 // Timestamp is cluster time. Commit timestamps are unique and give the serial
 // order of transactions.
 type Timestamp uint64
+
+// MakeTimestamp returns the last timestamp of the microsecond of instant, so a read at it includes every commit whose
+// ToTime is not after instant. It returns ErrInvalidArgument for a time that no timestamp has.
+func MakeTimestamp(instant time.Time) (Timestamp, error) {
+	if instant.Before(time.Unix(0, 0)) || !instant.Before(Timestamp(math.MaxUint64).ToTime()) {
+		return 0, fmt.Errorf("%w: time=%s is outside the years 1970 to 2111", ErrInvalidArgument, instant.Format(time.RFC3339))
+	}
+	return Timestamp(instant.UnixMicro()+1)<<parakvv1.TimestampNodeBits - 1, nil
+}
 
 // ToTime returns the approximate wall time of t.
 func (t Timestamp) ToTime() time.Time {
@@ -98,6 +108,8 @@ func convertRows(messages []*parakvv1.Row) []Row {
 // CommitResult describes a committed transaction.
 type CommitResult struct {
 	CommitTimestamp Timestamp
+	// Balances has one item for each Add with WithResult, in order.
+	Balances []Balance
 	// TransactionID is the ID of the attempt that committed.
 	TransactionID TransactionID
 	// AttemptCount is 1 plus the number of retries. It is also set after an error.

@@ -17,7 +17,8 @@ operations in order, all or none. The exit code is 3 if a condition fails.
   put, put_if_absent, check_value           key, value
   delete, check_exists, check_absent        key
   add                                       key, delta; optionally minimum,
-                                            allow_negative, create_if_absent`,
+                                            allow_negative, create_if_absent,
+                                            with_result (prints the new balance)`,
 		Example: `  parakv batch --endpoints 127.0.0.1:7000 <<'END'
   {"type": "put_if_absent", "key": "transfer/42", "value": "alice pays bob 30"}
   {"type": "add", "key": "balance/alice", "delta": -30}

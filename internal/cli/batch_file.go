@@ -28,6 +28,7 @@ type batchLine struct {
 	Minimum        *int64  `json:"minimum"`
 	AllowNegative  bool    `json:"allow_negative"`
 	CreateIfAbsent bool    `json:"create_if_absent"`
+	WithResult     bool    `json:"with_result"`
 }
 
 // parseBatch reads JSON Lines. It stops at the first line past a transaction
@@ -70,6 +71,7 @@ func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.Transacti
 		Minimum:        line.Minimum,
 		AllowNegative:  line.AllowNegative,
 		CreateIfAbsent: line.CreateIfAbsent,
+		WithResult:     line.WithResult,
 	}
 	if message.Key, err = encoding.decodeBytes("key", line.Key); err != nil {
 		return client.Operation{}, err
@@ -157,6 +159,9 @@ func buildAdd(message *parakvv1.Operation) client.Operation {
 	}
 	if message.CreateIfAbsent {
 		operation = operation.CreateIfAbsent()
+	}
+	if message.WithResult {
+		operation = operation.WithResult()
 	}
 	return operation
 }

@@ -140,6 +140,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.Float64Var(&config.ReadsPerTransfer, "reads-per-transfer", config.ReadsPerTransfer, "concurrent balance reads per transfer")
 	flags.Float64Var(&config.StatementsPerTransfer, "statements-per-transfer", 0, "concurrent statements per transfer, each a balance and its 20 latest entries")
 	flags.Float64Var(&config.RepeatsPerTransfer, "repeats-per-transfer", 0, "share of committed transfers that are sent again after their response")
+	flags.BoolVar(&config.ReturnBalances, "return-balances", false, "each transfer gets the new balance of its source, which the check verifies")
 	flags.BoolVar(&config.Feed, "feed", false, "consume the change feed and check it against the committed transfers; turns the feed on")
 	flags.DurationVar(&config.FeedDelay, "feed-delay", 0, "with --feed, start the consumer this far behind, and measure its catch-up")
 	flags.BoolVar(&config.Audit, "audit", false, "read all balances from snapshots repeatedly during the load")

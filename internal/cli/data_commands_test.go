@@ -74,7 +74,7 @@ func TestBatchCommitsAllOrNothing(t *testing.T) {
 	shell.checkOutput("put alice 100", "", exitSuccess, committedText)
 	shell.runCommand(exitSuccess, "", "batch", path)
 	shell.checkOutput("batch --json", transfer, exitConditionFailed,
-		`{"outcome":"condition_failed","condition":{"operation_index":1,"line":3,"key":"alice","failure":"below_minimum","current_value":"40"}}`+"\n")
+		`{"outcome":"condition_failed","condition":{"operation_index":1,"line":3,"key":"alice","failure":"below_minimum","current_value":"40","commit_timestamp":"N"}}`+"\n")
 	shell.checkOutput("batch", `{"type":"delete","key":"bob"}`+"\nnot JSON", exitFailure, "")
 	shell.checkOutput("scan", "", exitSuccess, "alice\t40\nbob\t60\n")
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -18,15 +20,24 @@ type outcomeRecord struct {
 	CommitTimestamp client.Timestamp     `json:"commit_timestamp,string,omitempty"`
 	TransactionID   client.TransactionID `json:"transaction_id,omitempty"`
 	Condition       *conditionRecord     `json:"condition,omitempty"`
+	Balances        []balanceRecord      `json:"balances,omitempty"`
+}
+
+// balanceRecord has no Value if the balance is unknown.
+type balanceRecord struct {
+	OperationIndex int    `json:"operation_index"`
+	Line           int    `json:"line"`
+	Value          string `json:"value,omitempty"`
 }
 
 type conditionRecord struct {
-	OperationIndex        int     `json:"operation_index"`
-	Line                  int     `json:"line,omitempty"`
-	Key                   *string `json:"key,omitempty"`
-	Failure               string  `json:"failure"`
-	CurrentValue          *string `json:"current_value,omitempty"`
-	CurrentValueTruncated bool    `json:"current_value_truncated,omitempty"`
+	OperationIndex        int              `json:"operation_index"`
+	Line                  int              `json:"line,omitempty"`
+	Key                   *string          `json:"key,omitempty"`
+	Failure               string           `json:"failure"`
+	CurrentValue          *string          `json:"current_value,omitempty"`
+	CurrentValueTruncated bool             `json:"current_value_truncated,omitempty"`
+	CommitTimestamp       client.Timestamp `json:"commit_timestamp,string,omitempty"`
 }
 
 // operationList is a transaction and, if it came from a file, the line of each
@@ -67,7 +78,7 @@ func reportOutcome(command *cobra.Command, flags *dataFlags, getOutcome func(con
 // describeCommit returns an empty record for an error that has no details.
 func describeCommit(result client.CommitResult, err error, list operationList, encoding byteEncoding) (outcomeRecord, error) {
 	if err == nil {
-		return outcomeRecord{Outcome: "committed", CommitTimestamp: result.CommitTimestamp, TransactionID: result.TransactionID}, nil
+		return outcomeRecord{Outcome: "committed", CommitTimestamp: result.CommitTimestamp, TransactionID: result.TransactionID, Balances: describeBalances(result, list)}, nil
 	}
 	if ambiguous, ok := errors.AsType[*client.AmbiguousCommitError](err); ok {
 		return outcomeRecord{Outcome: "ambiguous", TransactionID: ambiguous.ID},
@@ -82,6 +93,7 @@ func describeCommit(result client.CommitResult, err error, list operationList, e
 		Key:                   keepIfUTF8(encoding.encodeBytes(failed.Key)),
 		Failure:               failed.Failure.String(),
 		CurrentValueTruncated: failed.CurrentValueTruncated,
+		CommitTimestamp:       failed.CommitTimestamp,
 	}
 	if failed.Exists {
 		condition.CurrentValue = keepIfUTF8(encoding.encodeBytes(failed.CurrentValue))
@@ -91,6 +103,18 @@ func describeCommit(result client.CommitResult, err error, list operationList, e
 		err = fmt.Errorf("line %d: %w", condition.Line, err)
 	}
 	return outcomeRecord{Outcome: "condition_failed", Condition: condition}, exitError{err, exitConditionFailed}
+}
+
+// describeBalances relies on list.lines, because only a batch file can ask for a balance.
+func describeBalances(result client.CommitResult, list operationList) (records []balanceRecord) {
+	for _, balance := range result.Balances {
+		record := balanceRecord{OperationIndex: balance.OperationIndex, Line: list.lines[balance.OperationIndex]}
+		if balance.IsKnown {
+			record.Value = strconv.FormatInt(balance.Value, 10)
+		}
+		records = append(records, record)
+	}
+	return records
 }
 
 func keepIfUTF8(text string) *string {
@@ -108,5 +132,9 @@ func printOutcome(printer *dataPrinter, record outcomeRecord) error {
 	case record.TransactionID != nil:
 		text += fmt.Sprintf(" transaction_id=%v", record.TransactionID)
 	}
-	return printer.printRecord(record, text+"\n")
+	lines := []string{text}
+	for _, balance := range record.Balances {
+		lines = append(lines, fmt.Sprintf("balance line=%d value=%s", balance.Line, cmp.Or(balance.Value, "unknown")))
+	}
+	return printer.printRecord(record, strings.Join(lines, "\n")+"\n")
 }

@@ -30,7 +30,7 @@ standard output. FILE appears only once it is complete.`,
 	flags := addBulkFlags(command)
 	flags.addEncodingFlag(command)
 	getSpan := addSpanFlags(command, flags.dataFlags)
-	timestamp := command.Flags().Uint64("at", 0, "read at this past `timestamp`, such as a commit_timestamp")
+	timestamp := addAtFlag(command)
 	unordered := command.Flags().Bool("unordered", false, "write rows in any order, which is faster for large ranges")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		span, err := getSpan()
@@ -68,9 +68,9 @@ standard output. FILE appears only once it is complete.`,
 					if err != nil {
 						return err
 					}
-					*timestamp = uint64(fresh.GetTimestamp())
+					*timestamp = fresh.GetTimestamp()
 				}
-				if options.Snapshot, err = cluster.DB.OpenSnapshotAt(client.Timestamp(*timestamp)); err == nil {
+				if options.Snapshot, err = cluster.DB.OpenSnapshotAt(*timestamp); err == nil {
 					totals, err = cluster.Export(ctx, options)
 				}
 				return err

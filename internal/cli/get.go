@@ -89,11 +89,11 @@ type rowReader interface {
 
 // addReadTimestampFlag adds --at and returns the function that applies it.
 func addReadTimestampFlag(command *cobra.Command) func(*client.DB) (rowReader, error) {
-	timestamp := command.Flags().Uint64("at", 0, "read at this past `timestamp`, such as a commit_timestamp")
+	timestamp := addAtFlag(command)
 	return func(db *client.DB) (rowReader, error) {
 		if !command.Flags().Changed("at") {
 			return db, nil
 		}
-		return db.OpenSnapshotAt(client.Timestamp(*timestamp))
+		return db.OpenSnapshotAt(*timestamp)
 	}
 }

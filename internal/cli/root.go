@@ -85,6 +85,7 @@ func newRootCommand() *cobra.Command {
 		newChangesCommand(),
 		newBatchCommand(),
 		newOutcomeCommand(),
+		newTimestampCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newBackupCommand(),

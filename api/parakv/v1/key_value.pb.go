@@ -475,8 +475,11 @@ type Operation struct {
 	// For PUT_IF_ABSENT in a Request with a restore_id: the commit_timestamp that
 	// reads report for the row. It must be below the cluster time.
 	OriginalTimestamp uint64 `protobuf:"fixed64,8,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For ADD: CommitResponse.balances gets the key's value at the commit
+	// timestamp. That takes one more round trip, and no lock.
+	WithResult    bool `protobuf:"varint,9,opt,name=with_result,json=withResult,proto3" json:"with_result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -563,6 +566,13 @@ func (x *Operation) GetOriginalTimestamp() uint64 {
 		return x.OriginalTimestamp
 	}
 	return 0
+}
+
+func (x *Operation) GetWithResult() bool {
+	if x != nil {
+		return x.WithResult
+	}
+	return false
 }
 
 type TransactionOptions struct {
@@ -1012,6 +1022,8 @@ type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For an interactive transaction without writes, the timestamp of its reads.
 	CommitTimestamp uint64 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// One for each operation with with_result, in order.
+	Balances []*ReturnedBalance `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
 	// Where the node spent the time since it received this request, indexed by TraceStage.
 	StageMicroseconds []uint32 `protobuf:"varint,15,rep,packed,name=stage_microseconds,json=stageMicroseconds,proto3" json:"stage_microseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1055,11 +1067,75 @@ func (x *CommitResponse) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+func (x *CommitResponse) GetBalances() []*ReturnedBalance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
 func (x *CommitResponse) GetStageMicroseconds() []uint32 {
 	if x != nil {
 		return x.StageMicroseconds
 	}
 	return nil
+}
+
+// ReturnedBalance is the value of a key after all operations of a transaction.
+type ReturnedBalance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of the ADD among all operations of the transaction.
+	OperationIndex uint32 `protobuf:"varint,1,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
+	// Decimal text. It is empty if a failure prevented its read, or if a later
+	// operation left no integer. The transaction has still committed, and a Get
+	// with its commit timestamp as read_timestamp returns the value.
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnedBalance) Reset() {
+	*x = ReturnedBalance{}
+	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnedBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnedBalance) ProtoMessage() {}
+
+func (x *ReturnedBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnedBalance.ProtoReflect.Descriptor instead.
+func (*ReturnedBalance) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReturnedBalance) GetOperationIndex() uint32 {
+	if x != nil {
+		return x.OperationIndex
+	}
+	return 0
+}
+
+func (x *ReturnedBalance) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
 }
 
 type GetRequest struct {
@@ -1075,7 +1151,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1163,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1176,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRequest) GetKeys() [][]byte {
@@ -1135,7 +1211,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1223,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1236,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -1199,7 +1275,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1287,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1300,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{13}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1288,7 +1364,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1376,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1389,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{14}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1347,7 +1423,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1435,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1448,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{15}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenSnapshotRequest) GetSpans() []*Span {
@@ -1392,7 +1468,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1480,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1493,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{16}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenSnapshotResponse) GetReadTimestamp() uint64 {
@@ -1436,7 +1512,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1524,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1537,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{17}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() []byte {
@@ -1481,7 +1557,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1569,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1582,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{18}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1537,7 +1613,7 @@ type BeginTransaction struct {
 
 func (x *BeginTransaction) Reset() {
 	*x = BeginTransaction{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1625,7 @@ func (x *BeginTransaction) String() string {
 func (*BeginTransaction) ProtoMessage() {}
 
 func (x *BeginTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1638,7 @@ func (x *BeginTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransaction.ProtoReflect.Descriptor instead.
 func (*BeginTransaction) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{19}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BeginTransaction) GetOptions() *TransactionOptions {
@@ -1597,7 +1673,7 @@ type CommitTransaction struct {
 
 func (x *CommitTransaction) Reset() {
 	*x = CommitTransaction{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1685,7 @@ func (x *CommitTransaction) String() string {
 func (*CommitTransaction) ProtoMessage() {}
 
 func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1698,7 @@ func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransaction.ProtoReflect.Descriptor instead.
 func (*CommitTransaction) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{20}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitTransaction) GetDeadlineMicroseconds() uint64 {
@@ -1640,7 +1716,7 @@ type RollbackTransaction struct {
 
 func (x *RollbackTransaction) Reset() {
 	*x = RollbackTransaction{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1728,7 @@ func (x *RollbackTransaction) String() string {
 func (*RollbackTransaction) ProtoMessage() {}
 
 func (x *RollbackTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1741,7 @@ func (x *RollbackTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackTransaction.ProtoReflect.Descriptor instead.
 func (*RollbackTransaction) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{21}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{22}
 }
 
 // TransactionStep applies its operations and then performs its action. The
@@ -1695,7 +1771,7 @@ type TransactionStep struct {
 
 func (x *TransactionStep) Reset() {
 	*x = TransactionStep{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1783,7 @@ func (x *TransactionStep) String() string {
 func (*TransactionStep) ProtoMessage() {}
 
 func (x *TransactionStep) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1796,7 @@ func (x *TransactionStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStep.ProtoReflect.Descriptor instead.
 func (*TransactionStep) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{22}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransactionStep) GetTransactionId() []byte {
@@ -1838,7 +1914,7 @@ type TransactionStepResponse struct {
 
 func (x *TransactionStepResponse) Reset() {
 	*x = TransactionStepResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1926,7 @@ func (x *TransactionStepResponse) String() string {
 func (*TransactionStepResponse) ProtoMessage() {}
 
 func (x *TransactionStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1939,7 @@ func (x *TransactionStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStepResponse.ProtoReflect.Descriptor instead.
 func (*TransactionStepResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{23}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransactionStepResponse) GetTransactionId() []byte {
@@ -1952,7 +2028,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2040,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2053,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{24}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Request) GetRequestId() uint64 {
@@ -2121,7 +2197,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2209,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2222,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{25}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Response) GetRequestId() uint64 {
@@ -2285,7 +2361,7 @@ type RequestFrame struct {
 
 func (x *RequestFrame) Reset() {
 	*x = RequestFrame{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2373,7 @@ func (x *RequestFrame) String() string {
 func (*RequestFrame) ProtoMessage() {}
 
 func (x *RequestFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2386,7 @@ func (x *RequestFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFrame.ProtoReflect.Descriptor instead.
 func (*RequestFrame) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{26}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestFrame) GetRequests() []*Request {
@@ -2357,7 +2433,7 @@ type ResponseFrame struct {
 
 func (x *ResponseFrame) Reset() {
 	*x = ResponseFrame{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2445,7 @@ func (x *ResponseFrame) String() string {
 func (*ResponseFrame) ProtoMessage() {}
 
 func (x *ResponseFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2458,7 @@ func (x *ResponseFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseFrame.ProtoReflect.Descriptor instead.
 func (*ResponseFrame) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{27}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResponseFrame) GetResponses() []*Response {
@@ -2474,13 +2550,17 @@ type FailedCondition struct {
 	Exists                bool   `protobuf:"varint,6,opt,name=exists,proto3" json:"exists,omitempty"`
 	// The timestamp of the snapshot in which the condition failed.
 	ReadTimestamp uint64 `protobuf:"varint,7,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That of the transaction that last wrote the key. It is zero unless the key
+	// exists, and for the transaction's own write. After KEY_EXISTS on an
+	// idempotency key, it is the commit timestamp of the original request.
+	CommitTimestamp uint64 `protobuf:"varint,8,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2572,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2585,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{28}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailedCondition) GetOperationIndex() uint32 {
@@ -2557,6 +2637,13 @@ func (x *FailedCondition) GetReadTimestamp() uint64 {
 	return 0
 }
 
+func (x *FailedCondition) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
 type ExceededLimit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2568,7 +2655,7 @@ type ExceededLimit struct {
 
 func (x *ExceededLimit) Reset() {
 	*x = ExceededLimit{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2667,7 @@ func (x *ExceededLimit) String() string {
 func (*ExceededLimit) ProtoMessage() {}
 
 func (x *ExceededLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2680,7 @@ func (x *ExceededLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExceededLimit.ProtoReflect.Descriptor instead.
 func (*ExceededLimit) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{29}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExceededLimit) GetName() string {
@@ -2638,7 +2725,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2737,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2750,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{30}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Error) GetReason() ErrorReason {
@@ -2734,7 +2821,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06exists\x18\x03 \x01(\bR\x06exists\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\"\xa2\x02\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\"\xc3\x02\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.parakv.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2743,7 +2830,9 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\aminimum\x18\x05 \x01(\x12H\x00R\aminimum\x88\x01\x01\x12%\n" +
 	"\x0eallow_negative\x18\x06 \x01(\bR\rallowNegative\x12(\n" +
 	"\x10create_if_absent\x18\a \x01(\bR\x0ecreateIfAbsent\x12-\n" +
-	"\x12original_timestamp\x18\b \x01(\x06R\x11originalTimestampB\n" +
+	"\x12original_timestamp\x18\b \x01(\x06R\x11originalTimestamp\x12\x1f\n" +
+	"\vwith_result\x18\t \x01(\bR\n" +
+	"withResultB\n" +
 	"\n" +
 	"\b_minimum\"\x9d\x01\n" +
 	"\x12TransactionOptions\x12\x1a\n" +
@@ -2780,10 +2869,14 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"operations\x18\x01 \x03(\v2\x14.parakv.v1.OperationR\n" +
 	"operations\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x127\n" +
-	"\aoptions\x18\x03 \x01(\v2\x1d.parakv.v1.TransactionOptionsR\aoptions\"j\n" +
+	"\aoptions\x18\x03 \x01(\v2\x1d.parakv.v1.TransactionOptionsR\aoptions\"\xa2\x01\n" +
 	"\x0eCommitResponse\x12)\n" +
-	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12-\n" +
-	"\x12stage_microseconds\x18\x0f \x03(\rR\x11stageMicroseconds\"f\n" +
+	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x126\n" +
+	"\bbalances\x18\x02 \x03(\v2\x1a.parakv.v1.ReturnedBalanceR\bbalances\x12-\n" +
+	"\x12stage_microseconds\x18\x0f \x03(\rR\x11stageMicroseconds\"P\n" +
+	"\x0fReturnedBalance\x12'\n" +
+	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"f\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +
@@ -2885,7 +2978,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\n" +
 	" \x01(\x06R\tclusterId\x12(\n" +
-	"\x10node_is_draining\x18\v \x01(\bR\x0enodeIsDraining\"\xce\x02\n" +
+	"\x10node_is_draining\x18\v \x01(\bR\x0enodeIsDraining\"\xf9\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +
@@ -2893,7 +2986,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\rcurrent_value\x18\x04 \x01(\fR\fcurrentValue\x126\n" +
 	"\x17current_value_truncated\x18\x05 \x01(\bR\x15currentValueTruncated\x12\x16\n" +
 	"\x06exists\x18\x06 \x01(\bR\x06exists\x12%\n" +
-	"\x0eread_timestamp\x18\a \x01(\x04R\rreadTimestamp\"Q\n" +
+	"\x0eread_timestamp\x18\a \x01(\x04R\rreadTimestamp\x12)\n" +
+	"\x10commit_timestamp\x18\b \x01(\x04R\x0fcommitTimestamp\"Q\n" +
 	"\rExceededLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
@@ -2972,7 +3066,7 @@ func file_parakv_v1_key_value_proto_rawDescGZIP() []byte {
 }
 
 var file_parakv_v1_key_value_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_parakv_v1_key_value_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_parakv_v1_key_value_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_parakv_v1_key_value_proto_goTypes = []any{
 	(OperationType)(0),                  // 0: parakv.v1.OperationType
 	(CommitProtocol)(0),                 // 1: parakv.v1.CommitProtocol
@@ -2990,26 +3084,27 @@ var file_parakv_v1_key_value_proto_goTypes = []any{
 	(*CreateTransactionIdResponse)(nil), // 13: parakv.v1.CreateTransactionIdResponse
 	(*CommitBatchRequest)(nil),          // 14: parakv.v1.CommitBatchRequest
 	(*CommitResponse)(nil),              // 15: parakv.v1.CommitResponse
-	(*GetRequest)(nil),                  // 16: parakv.v1.GetRequest
-	(*GetResponse)(nil),                 // 17: parakv.v1.GetResponse
-	(*ScanRequest)(nil),                 // 18: parakv.v1.ScanRequest
-	(*ScanResponse)(nil),                // 19: parakv.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),         // 20: parakv.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),        // 21: parakv.v1.OpenSnapshotResponse
-	(*GetOutcomeRequest)(nil),           // 22: parakv.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),          // 23: parakv.v1.GetOutcomeResponse
-	(*BeginTransaction)(nil),            // 24: parakv.v1.BeginTransaction
-	(*CommitTransaction)(nil),           // 25: parakv.v1.CommitTransaction
-	(*RollbackTransaction)(nil),         // 26: parakv.v1.RollbackTransaction
-	(*TransactionStep)(nil),             // 27: parakv.v1.TransactionStep
-	(*TransactionStepResponse)(nil),     // 28: parakv.v1.TransactionStepResponse
-	(*Request)(nil),                     // 29: parakv.v1.Request
-	(*Response)(nil),                    // 30: parakv.v1.Response
-	(*RequestFrame)(nil),                // 31: parakv.v1.RequestFrame
-	(*ResponseFrame)(nil),               // 32: parakv.v1.ResponseFrame
-	(*FailedCondition)(nil),             // 33: parakv.v1.FailedCondition
-	(*ExceededLimit)(nil),               // 34: parakv.v1.ExceededLimit
-	(*Error)(nil),                       // 35: parakv.v1.Error
+	(*ReturnedBalance)(nil),             // 16: parakv.v1.ReturnedBalance
+	(*GetRequest)(nil),                  // 17: parakv.v1.GetRequest
+	(*GetResponse)(nil),                 // 18: parakv.v1.GetResponse
+	(*ScanRequest)(nil),                 // 19: parakv.v1.ScanRequest
+	(*ScanResponse)(nil),                // 20: parakv.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),         // 21: parakv.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),        // 22: parakv.v1.OpenSnapshotResponse
+	(*GetOutcomeRequest)(nil),           // 23: parakv.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),          // 24: parakv.v1.GetOutcomeResponse
+	(*BeginTransaction)(nil),            // 25: parakv.v1.BeginTransaction
+	(*CommitTransaction)(nil),           // 26: parakv.v1.CommitTransaction
+	(*RollbackTransaction)(nil),         // 27: parakv.v1.RollbackTransaction
+	(*TransactionStep)(nil),             // 28: parakv.v1.TransactionStep
+	(*TransactionStepResponse)(nil),     // 29: parakv.v1.TransactionStepResponse
+	(*Request)(nil),                     // 30: parakv.v1.Request
+	(*Response)(nil),                    // 31: parakv.v1.Response
+	(*RequestFrame)(nil),                // 32: parakv.v1.RequestFrame
+	(*ResponseFrame)(nil),               // 33: parakv.v1.ResponseFrame
+	(*FailedCondition)(nil),             // 34: parakv.v1.FailedCondition
+	(*ExceededLimit)(nil),               // 35: parakv.v1.ExceededLimit
+	(*Error)(nil),                       // 36: parakv.v1.Error
 }
 var file_parakv_v1_key_value_proto_depIdxs = []int32{
 	0,  // 0: parakv.v1.Operation.type:type_name -> parakv.v1.OperationType
@@ -3017,64 +3112,65 @@ var file_parakv_v1_key_value_proto_depIdxs = []int32{
 	9,  // 2: parakv.v1.GetClusterResponse.nodes:type_name -> parakv.v1.NodeAddress
 	7,  // 3: parakv.v1.CommitBatchRequest.operations:type_name -> parakv.v1.Operation
 	8,  // 4: parakv.v1.CommitBatchRequest.options:type_name -> parakv.v1.TransactionOptions
-	6,  // 5: parakv.v1.GetResponse.rows:type_name -> parakv.v1.Row
-	5,  // 6: parakv.v1.ScanRequest.span:type_name -> parakv.v1.Span
-	6,  // 7: parakv.v1.ScanResponse.rows:type_name -> parakv.v1.Row
-	5,  // 8: parakv.v1.OpenSnapshotRequest.spans:type_name -> parakv.v1.Span
-	2,  // 9: parakv.v1.GetOutcomeResponse.outcome:type_name -> parakv.v1.Outcome
-	8,  // 10: parakv.v1.BeginTransaction.options:type_name -> parakv.v1.TransactionOptions
-	24, // 11: parakv.v1.TransactionStep.begin:type_name -> parakv.v1.BeginTransaction
-	7,  // 12: parakv.v1.TransactionStep.operations:type_name -> parakv.v1.Operation
-	16, // 13: parakv.v1.TransactionStep.get:type_name -> parakv.v1.GetRequest
-	18, // 14: parakv.v1.TransactionStep.scan:type_name -> parakv.v1.ScanRequest
-	25, // 15: parakv.v1.TransactionStep.commit:type_name -> parakv.v1.CommitTransaction
-	26, // 16: parakv.v1.TransactionStep.rollback:type_name -> parakv.v1.RollbackTransaction
-	17, // 17: parakv.v1.TransactionStepResponse.get:type_name -> parakv.v1.GetResponse
-	19, // 18: parakv.v1.TransactionStepResponse.scan:type_name -> parakv.v1.ScanResponse
-	15, // 19: parakv.v1.TransactionStepResponse.commit:type_name -> parakv.v1.CommitResponse
-	14, // 20: parakv.v1.Request.commit_batch:type_name -> parakv.v1.CommitBatchRequest
-	16, // 21: parakv.v1.Request.get:type_name -> parakv.v1.GetRequest
-	18, // 22: parakv.v1.Request.scan:type_name -> parakv.v1.ScanRequest
-	20, // 23: parakv.v1.Request.open_snapshot:type_name -> parakv.v1.OpenSnapshotRequest
-	22, // 24: parakv.v1.Request.get_outcome:type_name -> parakv.v1.GetOutcomeRequest
-	27, // 25: parakv.v1.Request.step:type_name -> parakv.v1.TransactionStep
-	35, // 26: parakv.v1.Response.error:type_name -> parakv.v1.Error
-	15, // 27: parakv.v1.Response.commit_batch:type_name -> parakv.v1.CommitResponse
-	17, // 28: parakv.v1.Response.get:type_name -> parakv.v1.GetResponse
-	19, // 29: parakv.v1.Response.scan:type_name -> parakv.v1.ScanResponse
-	21, // 30: parakv.v1.Response.open_snapshot:type_name -> parakv.v1.OpenSnapshotResponse
-	23, // 31: parakv.v1.Response.get_outcome:type_name -> parakv.v1.GetOutcomeResponse
-	28, // 32: parakv.v1.Response.step:type_name -> parakv.v1.TransactionStepResponse
-	29, // 33: parakv.v1.RequestFrame.requests:type_name -> parakv.v1.Request
-	30, // 34: parakv.v1.ResponseFrame.responses:type_name -> parakv.v1.Response
-	0,  // 35: parakv.v1.FailedCondition.operation_type:type_name -> parakv.v1.OperationType
-	4,  // 36: parakv.v1.FailedCondition.failure:type_name -> parakv.v1.ConditionFailure
-	3,  // 37: parakv.v1.Error.reason:type_name -> parakv.v1.ErrorReason
-	33, // 38: parakv.v1.Error.condition:type_name -> parakv.v1.FailedCondition
-	34, // 39: parakv.v1.Error.limit:type_name -> parakv.v1.ExceededLimit
-	10, // 40: parakv.v1.KeyValue.GetCluster:input_type -> parakv.v1.GetClusterRequest
-	12, // 41: parakv.v1.KeyValue.CreateTransactionId:input_type -> parakv.v1.CreateTransactionIdRequest
-	14, // 42: parakv.v1.KeyValue.CommitBatch:input_type -> parakv.v1.CommitBatchRequest
-	16, // 43: parakv.v1.KeyValue.Get:input_type -> parakv.v1.GetRequest
-	18, // 44: parakv.v1.KeyValue.Scan:input_type -> parakv.v1.ScanRequest
-	20, // 45: parakv.v1.KeyValue.OpenSnapshot:input_type -> parakv.v1.OpenSnapshotRequest
-	22, // 46: parakv.v1.KeyValue.GetOutcome:input_type -> parakv.v1.GetOutcomeRequest
-	27, // 47: parakv.v1.KeyValue.Transact:input_type -> parakv.v1.TransactionStep
-	31, // 48: parakv.v1.KeyValue.Multiplex:input_type -> parakv.v1.RequestFrame
-	11, // 49: parakv.v1.KeyValue.GetCluster:output_type -> parakv.v1.GetClusterResponse
-	13, // 50: parakv.v1.KeyValue.CreateTransactionId:output_type -> parakv.v1.CreateTransactionIdResponse
-	15, // 51: parakv.v1.KeyValue.CommitBatch:output_type -> parakv.v1.CommitResponse
-	17, // 52: parakv.v1.KeyValue.Get:output_type -> parakv.v1.GetResponse
-	19, // 53: parakv.v1.KeyValue.Scan:output_type -> parakv.v1.ScanResponse
-	21, // 54: parakv.v1.KeyValue.OpenSnapshot:output_type -> parakv.v1.OpenSnapshotResponse
-	23, // 55: parakv.v1.KeyValue.GetOutcome:output_type -> parakv.v1.GetOutcomeResponse
-	28, // 56: parakv.v1.KeyValue.Transact:output_type -> parakv.v1.TransactionStepResponse
-	32, // 57: parakv.v1.KeyValue.Multiplex:output_type -> parakv.v1.ResponseFrame
-	49, // [49:58] is the sub-list for method output_type
-	40, // [40:49] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	16, // 5: parakv.v1.CommitResponse.balances:type_name -> parakv.v1.ReturnedBalance
+	6,  // 6: parakv.v1.GetResponse.rows:type_name -> parakv.v1.Row
+	5,  // 7: parakv.v1.ScanRequest.span:type_name -> parakv.v1.Span
+	6,  // 8: parakv.v1.ScanResponse.rows:type_name -> parakv.v1.Row
+	5,  // 9: parakv.v1.OpenSnapshotRequest.spans:type_name -> parakv.v1.Span
+	2,  // 10: parakv.v1.GetOutcomeResponse.outcome:type_name -> parakv.v1.Outcome
+	8,  // 11: parakv.v1.BeginTransaction.options:type_name -> parakv.v1.TransactionOptions
+	25, // 12: parakv.v1.TransactionStep.begin:type_name -> parakv.v1.BeginTransaction
+	7,  // 13: parakv.v1.TransactionStep.operations:type_name -> parakv.v1.Operation
+	17, // 14: parakv.v1.TransactionStep.get:type_name -> parakv.v1.GetRequest
+	19, // 15: parakv.v1.TransactionStep.scan:type_name -> parakv.v1.ScanRequest
+	26, // 16: parakv.v1.TransactionStep.commit:type_name -> parakv.v1.CommitTransaction
+	27, // 17: parakv.v1.TransactionStep.rollback:type_name -> parakv.v1.RollbackTransaction
+	18, // 18: parakv.v1.TransactionStepResponse.get:type_name -> parakv.v1.GetResponse
+	20, // 19: parakv.v1.TransactionStepResponse.scan:type_name -> parakv.v1.ScanResponse
+	15, // 20: parakv.v1.TransactionStepResponse.commit:type_name -> parakv.v1.CommitResponse
+	14, // 21: parakv.v1.Request.commit_batch:type_name -> parakv.v1.CommitBatchRequest
+	17, // 22: parakv.v1.Request.get:type_name -> parakv.v1.GetRequest
+	19, // 23: parakv.v1.Request.scan:type_name -> parakv.v1.ScanRequest
+	21, // 24: parakv.v1.Request.open_snapshot:type_name -> parakv.v1.OpenSnapshotRequest
+	23, // 25: parakv.v1.Request.get_outcome:type_name -> parakv.v1.GetOutcomeRequest
+	28, // 26: parakv.v1.Request.step:type_name -> parakv.v1.TransactionStep
+	36, // 27: parakv.v1.Response.error:type_name -> parakv.v1.Error
+	15, // 28: parakv.v1.Response.commit_batch:type_name -> parakv.v1.CommitResponse
+	18, // 29: parakv.v1.Response.get:type_name -> parakv.v1.GetResponse
+	20, // 30: parakv.v1.Response.scan:type_name -> parakv.v1.ScanResponse
+	22, // 31: parakv.v1.Response.open_snapshot:type_name -> parakv.v1.OpenSnapshotResponse
+	24, // 32: parakv.v1.Response.get_outcome:type_name -> parakv.v1.GetOutcomeResponse
+	29, // 33: parakv.v1.Response.step:type_name -> parakv.v1.TransactionStepResponse
+	30, // 34: parakv.v1.RequestFrame.requests:type_name -> parakv.v1.Request
+	31, // 35: parakv.v1.ResponseFrame.responses:type_name -> parakv.v1.Response
+	0,  // 36: parakv.v1.FailedCondition.operation_type:type_name -> parakv.v1.OperationType
+	4,  // 37: parakv.v1.FailedCondition.failure:type_name -> parakv.v1.ConditionFailure
+	3,  // 38: parakv.v1.Error.reason:type_name -> parakv.v1.ErrorReason
+	34, // 39: parakv.v1.Error.condition:type_name -> parakv.v1.FailedCondition
+	35, // 40: parakv.v1.Error.limit:type_name -> parakv.v1.ExceededLimit
+	10, // 41: parakv.v1.KeyValue.GetCluster:input_type -> parakv.v1.GetClusterRequest
+	12, // 42: parakv.v1.KeyValue.CreateTransactionId:input_type -> parakv.v1.CreateTransactionIdRequest
+	14, // 43: parakv.v1.KeyValue.CommitBatch:input_type -> parakv.v1.CommitBatchRequest
+	17, // 44: parakv.v1.KeyValue.Get:input_type -> parakv.v1.GetRequest
+	19, // 45: parakv.v1.KeyValue.Scan:input_type -> parakv.v1.ScanRequest
+	21, // 46: parakv.v1.KeyValue.OpenSnapshot:input_type -> parakv.v1.OpenSnapshotRequest
+	23, // 47: parakv.v1.KeyValue.GetOutcome:input_type -> parakv.v1.GetOutcomeRequest
+	28, // 48: parakv.v1.KeyValue.Transact:input_type -> parakv.v1.TransactionStep
+	32, // 49: parakv.v1.KeyValue.Multiplex:input_type -> parakv.v1.RequestFrame
+	11, // 50: parakv.v1.KeyValue.GetCluster:output_type -> parakv.v1.GetClusterResponse
+	13, // 51: parakv.v1.KeyValue.CreateTransactionId:output_type -> parakv.v1.CreateTransactionIdResponse
+	15, // 52: parakv.v1.KeyValue.CommitBatch:output_type -> parakv.v1.CommitResponse
+	18, // 53: parakv.v1.KeyValue.Get:output_type -> parakv.v1.GetResponse
+	20, // 54: parakv.v1.KeyValue.Scan:output_type -> parakv.v1.ScanResponse
+	22, // 55: parakv.v1.KeyValue.OpenSnapshot:output_type -> parakv.v1.OpenSnapshotResponse
+	24, // 56: parakv.v1.KeyValue.GetOutcome:output_type -> parakv.v1.GetOutcomeResponse
+	29, // 57: parakv.v1.KeyValue.Transact:output_type -> parakv.v1.TransactionStepResponse
+	33, // 58: parakv.v1.KeyValue.Multiplex:output_type -> parakv.v1.ResponseFrame
+	50, // [50:59] is the sub-list for method output_type
+	41, // [41:50] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_key_value_proto_init() }
@@ -3083,18 +3179,18 @@ func file_parakv_v1_key_value_proto_init() {
 		return
 	}
 	file_parakv_v1_key_value_proto_msgTypes[2].OneofWrappers = []any{}
-	file_parakv_v1_key_value_proto_msgTypes[22].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[23].OneofWrappers = []any{
 		(*TransactionStep_Get)(nil),
 		(*TransactionStep_Scan)(nil),
 		(*TransactionStep_Commit)(nil),
 		(*TransactionStep_Rollback)(nil),
 	}
-	file_parakv_v1_key_value_proto_msgTypes[23].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[24].OneofWrappers = []any{
 		(*TransactionStepResponse_Get)(nil),
 		(*TransactionStepResponse_Scan)(nil),
 		(*TransactionStepResponse_Commit)(nil),
 	}
-	file_parakv_v1_key_value_proto_msgTypes[24].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[25].OneofWrappers = []any{
 		(*Request_CommitBatch)(nil),
 		(*Request_Get)(nil),
 		(*Request_Scan)(nil),
@@ -3102,7 +3198,7 @@ func file_parakv_v1_key_value_proto_init() {
 		(*Request_GetOutcome)(nil),
 		(*Request_Step)(nil),
 	}
-	file_parakv_v1_key_value_proto_msgTypes[25].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[26].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_CommitBatch)(nil),
 		(*Response_Get)(nil),
@@ -3117,7 +3213,7 @@ func file_parakv_v1_key_value_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_key_value_proto_rawDesc), len(file_parakv_v1_key_value_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -130,6 +130,8 @@ func describeInvalidOperation(operation *Operation) string {
 	case operationType != OperationType_OPERATION_TYPE_ADD &&
 		(operation.Delta != 0 || operation.Minimum != nil || operation.AllowNegative || operation.CreateIfAbsent):
 		return "delta, minimum, allow_negative and create_if_absent apply only to OPERATION_TYPE_ADD"
+	case operation.WithResult && operationType != OperationType_OPERATION_TYPE_ADD:
+		return "with_result applies only to OPERATION_TYPE_ADD"
 	case operation.OriginalTimestamp != 0 && operationType != OperationType_OPERATION_TYPE_PUT_IF_ABSENT:
 		return "original_timestamp is set, but type=" + operationType.String() + " takes none"
 	case operation.Minimum != nil && operation.AllowNegative:

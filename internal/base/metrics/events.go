@@ -42,6 +42,8 @@ var (
 	WriteExpired      = defineEvent("write_expired")
 	AddResolvedEarly  = defineEvent("add_resolved_out_of_order")
 	PushSent          = defineEvent("push_sent")
+	BalanceRead       = defineEvent("balance_read")
+	BalanceUnknown    = defineEvent("balance_unknown")
 	OutcomeRequested  = defineEvent("outcome_requested")
 	WritePieceSent    = defineEvent("write_piece_sent")
 	ReadRemainderSent = defineEvent("read_remainder_sent")

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
@@ -25,6 +26,9 @@ func convertOperation(operation history.Operation) client.Operation {
 		return client.PutIfAbsent(key, value)
 	case history.OperationAdd:
 		add := client.Add(key, operation.Delta)
+		if operation.WithResult {
+			add = add.WithResult()
+		}
 		if operation.CreateIfAbsent {
 			return add.CreateIfAbsent()
 		}
@@ -53,8 +57,18 @@ func convertRows(rows []client.Row) []history.Row {
 func convertFailedCondition(failed *client.ConditionFailedError) *history.FailedCondition {
 	return &history.FailedCondition{
 		OperationIndex: failed.OperationIndex, Failure: history.Failure(failed.Failure.String()), ReadTimestamp: history.Timestamp(failed.ReadTimestamp),
-		Exists: failed.Exists, Value: string(failed.CurrentValue), ValueTruncated: failed.CurrentValueTruncated,
+		Exists: failed.Exists, Value: string(failed.CurrentValue), ValueTruncated: failed.CurrentValueTruncated, CommitTimestamp: history.Timestamp(failed.CommitTimestamp),
 	}
+}
+
+func convertBalances(balances []client.Balance) (converted []history.ReturnedBalance) {
+	for index, balance := range balances {
+		converted = append(converted, history.ReturnedBalance{OperationIndex: balance.OperationIndex})
+		if balance.IsKnown {
+			converted[index].Value = strconv.FormatInt(balance.Value, 10)
+		}
+	}
+	return converted
 }
 
 func listKeys(operations []history.Operation) []string {

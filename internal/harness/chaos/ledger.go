@@ -33,6 +33,8 @@ type ledger struct {
 	accountCount int
 	// isAlwaysFunded leaves out the nearly empty accounts.
 	isAlwaysFunded bool
+	// returnsBalances makes every fourth transfer ask for the new balance of its source.
+	returnsBalances bool
 }
 
 func (l ledger) formatAccountKey(number int) string { return l.formatKey("account/%d", number) }
@@ -46,7 +48,7 @@ func (l ledger) generateTransfer(random *rand.Rand, attemptNumber, transferNumbe
 	value, amount := "attempt-"+strconv.Itoa(attemptNumber), 1+random.Int64N(maxAmount)
 	operations := []history.Operation{
 		{Type: history.OperationPutIfAbsent, Key: l.formatKey("idempotency/%d", transferNumber), Value: value},
-		{Type: history.OperationAdd, Key: l.sampleAccountKey(random), Delta: -amount},
+		{Type: history.OperationAdd, Key: l.sampleAccountKey(random), Delta: -amount, WithResult: l.returnsBalances && attemptNumber%4 == 0},
 		{Type: history.OperationAdd, Key: l.sampleAccountKey(random), Delta: amount},
 	}
 	for row := range 1 + random.IntN(maxAuditRowCount) {

@@ -42,7 +42,7 @@ type load struct {
 
 // newLoad opens the accounts of a load. It does not start the load.
 func (r *run) newLoad(ctx context.Context, keys keySpace, clients clientSet, rate float64) (*load, error) {
-	l := &load{recorder: r.recorder, ledger: ledger{keySpace: keys, accountCount: loadAccountCount}, clients: clients, rate: rate, seed: r.random.Uint64()}
+	l := &load{recorder: r.recorder, ledger: ledger{keySpace: keys, accountCount: loadAccountCount, returnsBalances: r.config.Scenario == ScenarioRandom}, clients: clients, rate: rate, seed: r.random.Uint64()}
 	l.listSpanCount = r.config.ListSpanCount
 	r.loads = append(r.loads, l)
 	return l, r.openAccounts(ctx, l.ledger)

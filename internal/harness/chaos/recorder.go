@@ -73,6 +73,7 @@ func (r *recorder) endAttempt(a *attempt, result client.CommitResult, err error)
 		a.Result, a.id = history.ResultAmbiguous, ambiguous.ID
 	} else if err == nil {
 		a.Result, a.CommitTimestamp, a.id = history.ResultCommitted, history.Timestamp(result.CommitTimestamp), result.TransactionID
+		a.Balances, a.MayLackBalances = convertBalances(result.Balances), true
 	} else {
 		a.Result = history.ResultAborted
 		if !workload.IsTransient(err) && !errors.Is(err, context.Canceled) {

@@ -132,12 +132,15 @@ func TestCheckEvaluatesConditions(t *testing.T) {
 		{Operation{Type: OperationAdd, Key: "balance", Delta: 1, Minimum: 7, HasMinimum: true}, FailureBelowMinimum, "5"},
 	} {
 		failed := FailedCondition{Failure: c.failure, ReadTimestamp: 15, Exists: c.value != "", Value: c.value}
+		if failed.Exists {
+			failed.CommitTimestamp = setup.CommitTimestamp
+		}
 		runCases(t, []testCase{
 			{"reported " + string(c.failure), []*Transaction{setup, makeFailure(3, 4, failed, c.operation)}, nil},
 			{"ignored " + string(c.failure), []*Transaction{setup, makeCommit(3, 4, 20, c.operation)}, []Kind{KindCommit}},
 		})
 	}
-	insufficient := FailedCondition{OperationIndex: 1, Failure: FailureBelowMinimum, ReadTimestamp: 15, Exists: true, Value: "5"}
+	insufficient := FailedCondition{OperationIndex: 1, Failure: FailureBelowMinimum, ReadTimestamp: 15, Exists: true, Value: "5", CommitTimestamp: setup.CommitTimestamp}
 	runCases(t, []testCase{
 		{"negative balance is allowed", []*Transaction{setup, makeCommit(3, 4, 20, Operation{Type: OperationAdd, Key: "balance", Delta: -6, AllowNegative: true})}, nil},
 		{"duplicate reported as insufficient funds", []*Transaction{setup, makeFailure(3, 4, insufficient, makeInsert("text", "x"), makeAdd("balance", -6))}, []Kind{KindCondition}},

@@ -6,7 +6,7 @@ func TestOverdraftsAndFalseDeclines(t *testing.T) {
 	opening := makeCommit(1, 2, 10, makePut("a", "5"))
 	// makeDecline returns a debit of 5 that is declined between the times 5 and 6, because the balance is 0.
 	makeDecline := func(timestamp Timestamp) *Transaction {
-		return makeFailure(5, 6, FailedCondition{Failure: FailureBelowMinimum, ReadTimestamp: timestamp, Exists: true, Value: "0"}, makeAdd("a", -5))
+		return makeFailure(5, 6, FailedCondition{Failure: FailureBelowMinimum, ReadTimestamp: timestamp, Exists: true, Value: "0", CommitTimestamp: 20}, makeAdd("a", -5))
 	}
 	debit, concurrentCredit := makeCommit(3, 8, 20, makeAdd("a", -5)), makeCommit(3, 8, 30, makeAdd("a", 5))
 	runCases(t, []testCase{

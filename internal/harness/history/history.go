@@ -28,6 +28,9 @@ type Transaction struct {
 	Result Result
 	// CommitTimestamp accompanies ResultCommitted. It is optional without Operations.
 	CommitTimestamp Timestamp
+	// Balances accompany ResultCommitted. MayLackBalances reports that a fault or a short timeout may have left them unknown.
+	Balances        []ReturnedBalance
+	MayLackBalances bool
 	// HistoryHorizon is that of a Read at Completed. A key that was read as absent and is
 	// still absent at the commit may have had a deletion in between, at or below it.
 	HistoryHorizon Timestamp
@@ -79,6 +82,7 @@ type Operation struct {
 	HasMinimum     bool
 	AllowNegative  bool
 	CreateIfAbsent bool
+	WithResult     bool
 }
 
 // Read is the result of one Get or Scan.
@@ -143,6 +147,8 @@ type FailedCondition struct {
 	Exists         bool
 	Value          string
 	ValueTruncated bool
+	// CommitTimestamp is that of Value. It is zero for an absent key, and for the transaction's own write.
+	CommitTimestamp Timestamp
 }
 
 // Outcome is the content of a Response.

@@ -98,6 +98,7 @@ func (c *checker) checkClaim(pending *view, claimed claim) {
 		if problem, failed = pending.executeSteps(t, len(t.Operations), t.reads); failed != nil {
 			problem = "committed, but " + describeFailure(t.Operations, failed)
 		}
+		problem = cmp.Or(problem, pending.describeWrongBalances(t))
 	}
 	if problem != "" {
 		c.addViolation(claimed.kind, t, "at timestamp=%d: %s", claimed.timestamp, problem)
@@ -153,10 +154,13 @@ func (v *view) executeSteps(t *transaction, operationCount int, reads []indexedR
 			break
 		}
 		key := t.operationKeys[index]
-		before := v.getVersion(key).content
-		after, failure := operations[index].applyTo(before)
+		before := v.getVersion(key)
+		after, failure := operations[index].applyTo(before.content)
 		if failure != "" && failed == nil {
 			failed = &FailedCondition{OperationIndex: index, Failure: failure, Exists: before.exists, Value: before.value}
+			if before.exists {
+				failed.CommitTimestamp = before.timestamp
+			}
 		}
 		if operations[index].isWrite() {
 			v.writes[key] = after
@@ -218,6 +222,9 @@ func (v *view) describeWrongFailure(t *transaction) string {
 	valueMatches := reported.Value == expected.Value || (reported.ValueTruncated && strings.HasPrefix(expected.Value, reported.Value))
 	if reported.OperationIndex != expected.OperationIndex || reported.Failure != expected.Failure || reported.Exists != expected.Exists || !valueMatches {
 		return fmt.Sprintf("reported that %s, expected that %s", describeFailure(operations, reported), describeFailure(operations, expected))
+	}
+	if reported.CommitTimestamp != expected.CommitTimestamp {
+		return fmt.Sprintf("reported that %s with commit_timestamp=%d, expected %d", describeFailure(operations, reported), reported.CommitTimestamp, expected.CommitTimestamp)
 	}
 	return ""
 }

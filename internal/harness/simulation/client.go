@@ -224,6 +224,7 @@ func (c *client) recordCommit(a *attempt, call *Call, commit *parakvv1.CommitRes
 	case commit != nil:
 		c.counts["committed"]++
 		a.Result, a.CommitTimestamp, a.Completed = history.ResultCommitted, history.Timestamp(commit.CommitTimestamp), call.Completed
+		c.recordBalances(a, call, commit.Balances)
 		if commit.CommitTimestamp != 0 {
 			c.timestamps = append(c.timestamps, commit.CommitTimestamp)
 		}

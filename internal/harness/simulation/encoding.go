@@ -41,6 +41,7 @@ func encodeOperations(operations []history.Operation) []*parakvv1.Operation {
 			Delta:          operation.Delta,
 			AllowNegative:  operation.AllowNegative,
 			CreateIfAbsent: operation.CreateIfAbsent,
+			WithResult:     operation.WithResult,
 		}
 		if operation.HasMinimum {
 			encoded[index].Minimum = new(operation.Minimum)
@@ -71,11 +72,12 @@ func decodeRows(rows []*parakvv1.Row) []history.Row {
 
 func decodeFailedCondition(condition *parakvv1.FailedCondition) *history.FailedCondition {
 	return &history.FailedCondition{
-		OperationIndex: int(condition.GetOperationIndex()),
-		Failure:        failures[condition.GetFailure()],
-		ReadTimestamp:  history.Timestamp(condition.GetReadTimestamp()),
-		Exists:         condition.GetExists(),
-		Value:          string(condition.GetCurrentValue()),
-		ValueTruncated: condition.GetCurrentValueTruncated(),
+		OperationIndex:  int(condition.GetOperationIndex()),
+		Failure:         failures[condition.GetFailure()],
+		ReadTimestamp:   history.Timestamp(condition.GetReadTimestamp()),
+		Exists:          condition.GetExists(),
+		Value:           string(condition.GetCurrentValue()),
+		ValueTruncated:  condition.GetCurrentValueTruncated(),
+		CommitTimestamp: history.Timestamp(condition.GetCommitTimestamp()),
 	}
 }

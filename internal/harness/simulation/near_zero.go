@@ -23,7 +23,7 @@ func (c *client) streamTransfersNearZero() {
 		idempotency.Type = history.OperationPutIfAbsent
 		transfer := []history.Operation{
 			idempotency,
-			{Type: history.OperationAdd, Key: account, Delta: delta},
+			{Type: history.OperationAdd, Key: account, Delta: delta, WithResult: c.sampleWithResult()},
 			{Type: history.OperationAdd, Key: formatKey(c.samplePartition(), kindAccount, c.scenario.keysPerKind), Delta: -delta, AllowNegative: true, CreateIfAbsent: true},
 		}
 		c.startClient(func(other *client) { other.commitBatch(transfer) })

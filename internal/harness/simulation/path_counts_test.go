@@ -30,6 +30,7 @@ var minPathCounts = map[string]uint64{
 	"client.commit_inferred_from_read":        1,
 	"client.committed":                        500,
 	"client.linearized_key":                   500,
+	"client.returned_balance":                 50,
 	"client.read":                             500,
 	"event.abort_found_committed":             2,
 	"event.add_resolved_out_of_order":         50,

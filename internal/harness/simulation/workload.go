@@ -66,6 +66,7 @@ type workload struct {
 	timestamps  []uint64
 	uniqueCount int
 	appendCount int
+	addCount    int
 	counts      map[string]uint64
 }
 
@@ -164,8 +165,8 @@ func (c *client) generateTransfer() []history.Operation {
 	amount, fee := int64(c.random.IntN(12)), int64(c.random.IntN(2))
 	transfer := []history.Operation{
 		idempotency,
-		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: -amount - fee},
-		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: amount},
+		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: -amount - fee, WithResult: c.sampleWithResult()},
+		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: amount, WithResult: c.sampleWithResult()},
 		{Type: history.OperationAdd, Key: c.sampleKey(kindAccount), Delta: fee, CreateIfAbsent: true},
 	}[:c.random.sampleInteger(3, 4)]
 	// Half of the idempotency keys have a second row, so that either rejection of a duplicate may arrive first.
@@ -215,6 +216,7 @@ func (c *client) generateOperation() history.Operation {
 
 func (c *client) sampleAdd(key string) history.Operation {
 	add := history.Operation{Type: history.OperationAdd, Key: key, Delta: int64(c.random.sampleInteger(-8, 9)), CreateIfAbsent: c.random.sampleChance(0.6)}
+	add.WithResult = c.sampleWithResult()
 	switch c.random.IntN(5) {
 	case 0:
 		add.AllowNegative = true

@@ -79,6 +79,8 @@ type Config struct {
 	Feed           bool           `json:"feed"`
 	FeedDelay      time.Duration  `json:"-"`
 	CommitProtocol CommitProtocol `json:"commit_protocol"`
+	// ReturnBalances makes each transfer ask for the new balance of its source.
+	ReturnBalances bool `json:"return_balances"`
 	// PreloadBytes is the ledger history per node that is imported before the load.
 	PreloadBytes int64 `json:"preload_bytes"`
 	// NodeFigures measures R and polls the status of every node. One of several
@@ -135,7 +137,10 @@ func (c *Config) EnableMixedRequests() {
 
 // Validate checks everything that does not depend on the cluster.
 func (c *Config) Validate() error {
-	var closedLoopErr, startTimeErr, statementErr error
+	var closedLoopErr, startTimeErr, statementErr, balanceErr error
+	if c.ReturnBalances && c.API == APIInteractive {
+		balanceErr = fmt.Errorf("return-balances needs adds, which api=%s does not use", c.API)
+	}
 	if c.ClientCount != 0 && c.Rate != 0 {
 		closedLoopErr = fmt.Errorf("clients=%d needs rate=0, but rate=%v", c.ClientCount, c.Rate)
 	}
@@ -161,7 +166,7 @@ func (c *Config) Validate() error {
 		CheckChoice("api", c.API, APIBatch, APIInteractive, APIGRPC),
 		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential, KeyLayoutUnsharded, KeyLayoutText),
 		CheckChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
-		closedLoopErr, startTimeErr, statementErr,
+		closedLoopErr, startTimeErr, statementErr, balanceErr,
 	)
 }
 

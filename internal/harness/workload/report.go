@@ -53,6 +53,8 @@ type Report struct {
 	FeedLagP99MS          float64 `json:"feed_lag_p99_ms"`
 	FeedTransferCount     int     `json:"feed_transfer_count"`
 	FeedCatchUpPerSecond  float64 `json:"feed_catch_up_per_second"`
+	ReturnedBalanceCount  int64   `json:"returned_balance_count"`
+	UnknownBalanceCount   int64   `json:"unknown_balance_count"`
 
 	OutcomeCounts
 	WarmupAmbiguousCount int      `json:"warmup_ambiguous_count"`

@@ -160,6 +160,7 @@ func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 	s := submissionPool.Get().(*submission)
 	defer submissionPool.Put(s)
 	s.ledger, s.transfer = l.ledger, l.ledger.deriveTransfer(transferNumber(r.sequence))
+	s.returnsBalance = l.config.ReturnBalances
 	db := l.clients.getClient(r.sequence)
 	if sample.isDuplicate {
 		db = l.clients.getDuplicateClient(r.sequence)
@@ -182,6 +183,9 @@ func (l *Load) submitTransfer(ctx context.Context, r request) outcome {
 	sample.outcome = stored.outcome
 	if stored.isCommit() {
 		sample.outcome = outcomeCommitted
+		if s.returnsBalance {
+			l.recordBalance(r, s.transfer.source, result)
+		}
 		// Any acknowledged timestamp is a valid lower bound for later reads, so a
 		// race that stores an older one only weakens the check.
 		l.acknowledged[s.transfer.source].Store(uint64(result.CommitTimestamp))

@@ -46,6 +46,8 @@ type run struct {
 	violations violationLog
 	// acknowledged holds a recently acknowledged commit timestamp of each account.
 	acknowledged []atomic.Uint64
+	// returnedBalanceCount and unknownBalanceCount include the warm-up.
+	returnedBalanceCount, unknownBalanceCount atomic.Int64
 }
 
 // Run creates the accounts, runs the load and checks the ledger. A wrong response
@@ -104,6 +106,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.CheckSeconds = time.Since(stageStart).Seconds()
 	report.CheckedTransferCount, report.CheckedKeyCount, report.SnapshotCount = r.checker.transferCount, r.checker.keyCount, r.checker.snapshotCount
+	report.ReturnedBalanceCount, report.UnknownBalanceCount = r.returnedBalanceCount.Load(), r.unknownBalanceCount.Load()
 	report.PeakGeneratorMemoryBytes = readOwnPeakMemory()
 	report.ViolationCount, report.Violations = r.violations.count, r.violations.messages
 	return report, nil

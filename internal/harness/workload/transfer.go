@@ -33,6 +33,8 @@ type submission struct {
 	operations []client.Operation
 	// commitStart is the time of the last commit call.
 	commitStart time.Time
+	// returnsBalance is Config.ReturnBalances.
+	returnsBalance bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return new(submission) }}
@@ -79,9 +81,11 @@ func appendOperations[T any](operations []T, s *submission, insert func(key, val
 // commitBatch sends the whole transfer in one request.
 func (s *submission) commitBatch(ctx context.Context, db *client.DB) (client.CommitResult, error) {
 	s.resetBuffers()
-	operations := s.listOperations(client.PutIfAbsent,
-		client.Add(s.makeBalanceKey(s.transfer.source), -s.transfer.getDebit()),
-		client.Add(s.makeBalanceKey(s.transfer.target), s.transfer.amount))
+	debit := client.Add(s.makeBalanceKey(s.transfer.source), -s.transfer.getDebit())
+	if s.returnsBalance {
+		debit = debit.WithResult()
+	}
+	operations := s.listOperations(client.PutIfAbsent, debit, client.Add(s.makeBalanceKey(s.transfer.target), s.transfer.amount))
 	s.commitStart = time.Now()
 	result, err := db.CommitBatch(ctx, operations...)
 	if failed, ok := errors.AsType[*client.ConditionFailedError](err); ok {

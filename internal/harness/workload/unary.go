@@ -110,6 +110,7 @@ func (s *submission) commitUnary(ctx context.Context, c *unaryClient) (result cl
 		response, err := c.getNextNode().CommitBatch(ctx, request)
 		if err == nil {
 			result.CommitTimestamp = client.Timestamp(response.CommitTimestamp)
+			result.Balances = convertBalances(response.Balances)
 			return nil
 		}
 		failure := classifyUnaryError(err)
@@ -159,6 +160,7 @@ func (s *submission) listMessages() []*parakvv1.Operation {
 	add := func(key []byte, delta int64) *parakvv1.Operation {
 		return &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_ADD, Key: key, Delta: delta}
 	}
-	return appendOperations(nil, s, insert, add,
-		add(s.makeBalanceKey(s.transfer.source), -s.transfer.getDebit()), add(s.makeBalanceKey(s.transfer.target), s.transfer.amount))
+	debit := add(s.makeBalanceKey(s.transfer.source), -s.transfer.getDebit())
+	debit.WithResult = s.returnsBalance
+	return appendOperations(nil, s, insert, add, debit, add(s.makeBalanceKey(s.transfer.target), s.transfer.amount))
 }

@@ -33,6 +33,7 @@ const (
 	KindPrepareBatch
 	KindClockEcho
 	KindReadChanges
+	KindWatchAdds
 )
 
 // Other messages to a replica.

@@ -38,6 +38,8 @@ type Read struct {
 	IsBulk bool
 	// MaxValueBytes is nil, or has for each key the length to which its value is truncated.
 	MaxValueBytes []uint32
+	// CommittedID is nil, or a transaction that has committed at Timestamp.
+	CommittedID *kv.TransactionID
 }
 
 func (*Read) GetKind() Kind { return KindRead }
@@ -52,6 +54,7 @@ func (m *Read) Code(c *codec.Codec) {
 	c.Bool(&m.Reserve)
 	c.Bool(&m.IsBulk)
 	codec.UintSlice(c, &m.MaxValueBytes)
+	codec.Optional(c, &m.CommittedID, (*kv.TransactionID).Code)
 }
 
 // IsRefusable reports whether a large result may be shed in a burst, after which the caller repeats the read with IsBulk.

@@ -101,9 +101,14 @@ func (t *transaction) respondAfterAddClocks() {
 	}
 }
 
+// releaseResponse requires a proof. If the balances are still being read, finishBalanceRead calls it again.
 func (t *transaction) releaseResponse() {
+	if t.balanceReader != nil {
+		t.isAddOrderProven = true
+		return
+	}
 	t.isResponseHeld = false
-	t.responses.respondCommitted(t.takeStep(), t.machine.GetTimestamp())
+	t.responses.respondCommitted(t.takeStep(), t.machine.GetTimestamp(), t.balances)
 	t.runSteps()
 }
 
@@ -111,6 +116,7 @@ func (t *transaction) releaseResponse() {
 func (t *transaction) failHeldResponse() {
 	t.context.Metrics.Count(metrics.TransactionAmbiguous)
 	t.isResponseHeld = false
+	t.cancelBalanceRead()
 	failure := parakvv1.NewError(reasonAmbiguous, "the outcome of transaction %v is not confirmed: a group in which it adds did not respond in time", t.meta.ID)
 	failure.TransactionId = t.encodedID
 	t.takeStep().fail(failure)

@@ -127,8 +127,8 @@ type commitResponses struct {
 	response  parakvv1.Response
 }
 
-func (r *commitResponses) respondCommitted(s *step, commitTimestamp hlc.Timestamp) {
-	r.commit.CommitTimestamp = uint64(commitTimestamp)
+func (r *commitResponses) respondCommitted(s *step, commitTimestamp hlc.Timestamp, balances []*parakvv1.ReturnedBalance) {
+	r.commit.CommitTimestamp, r.commit.Balances = uint64(commitTimestamp), balances
 	if !s.isBatch {
 		s.succeed(&parakvv1.TransactionStepResponse{Result: &parakvv1.TransactionStepResponse_Commit{Commit: &r.commit}})
 		return

@@ -83,6 +83,7 @@ func (t *transaction) commit() {
 	}
 	t.applyEvent(commitstate.Event{Kind: commitstate.CommitRequested})
 	t.renewOldAdds()
+	t.watchAdds()
 	t.listUnsentKeys()
 	if len(t.readSpans) > 0 {
 		t.mergeReadSpans()

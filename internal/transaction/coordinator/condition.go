@@ -169,6 +169,9 @@ func (t *transaction) findFailedCondition(operations []*parakvv1.Operation, stat
 			CurrentValueTruncated: len(state.Value) > parakvv1.MaxConditionValueBytes,
 			ReadTimestamp:         uint64(readTimestamp),
 		}
+		if state.Exists {
+			failure.Condition.CommitTimestamp = uint64(state.GetCommitTimestamp())
+		}
 		return failure
 	}
 	return nil

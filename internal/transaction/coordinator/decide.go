@@ -99,6 +99,10 @@ func (t *transaction) respondCommitted() {
 		t.conflictLimit.openCount--
 		t.conflictLimit.commitCount++
 	}
+	if len(t.balanceRequests) > 0 {
+		t.beginStage(tracing.Read)
+		t.startBalanceRead()
+	}
 	t.respondAfterAddClocks()
 }
 

@@ -71,6 +71,7 @@ func (t *transaction) releaseBytes() {
 		t.addRetainedBytes(-t.retainedBytes)
 		t.operations, t.keys, t.keyIndexes, t.readSpans, t.unsentSpans, t.record, t.unsentParts = nil, nil, nil, nil, nil, nil, nil
 		t.lockedGroups, t.written, t.freshSpans, t.issuedTokens, t.ownWriteIndex = nil, nil, nil, nil, ownWriteIndex{}
+		t.balanceState = balanceState{}
 		b := t.buffers
 		b.batchStep, t.decide.request = step{}, wire.Decide{}
 		clear(b.keys[:])

@@ -123,6 +123,7 @@ type transaction struct {
 
 	readSet
 	commitState
+	balanceState
 	routeState
 	memoryUsage
 	traceState
@@ -256,6 +257,9 @@ func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
 		t.operations = append(t.operations, operation)
 		index := t.getOrCreateKeyIndex(operation.Key)
 		entry := &t.keys[index]
+		if operation.WithResult {
+			t.balanceRequests = append(t.balanceRequests, balanceRequest{operationIndex: len(t.operations) - 1, keyIndex: index})
+		}
 		isLocalCheck := entry.write.Overwrites() && operation.Type >= parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE
 		if !entry.write.Fold(operation) {
 			t.abortForCondition(operation.Key, parakvv1.NewError(reasonInvalid,

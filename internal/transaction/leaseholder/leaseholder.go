@@ -166,6 +166,8 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 		l.handleRead(body, body.Reader, caller)
 	case *wire.ReadChanges:
 		l.handleReadChanges(body, caller)
+	case *wire.WatchAdds:
+		l.handleWatchAdds(body)
 	case *wire.UpdateDirectory:
 		l.handleDirectoryUpdate(body, caller)
 	case *wire.Locate:

@@ -19,6 +19,7 @@ import (
 // A transaction that only reads commits at a ValidThrough. So that of its fresh read
 // is r.bound or now, each of which a clock has issued for this request alone.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
+	l.learnReportedCommit(read)
 	if l.deferRead(r, read) {
 		return
 	}
