@@ -51,8 +51,9 @@ func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDire
 		Persist: func(state *liveness.State) {
 			c.persistLiveness(state, func() { n.liveness.ConfirmDurable(state, c.context.Now) })
 		},
-		OnChange:   func() { c.hasLivenessChanged = true },
-		OnRollback: c.handleRollbackProof,
+		OnChange:    func() { c.hasLivenessChanged = true },
+		RequestTick: func() { c.post(c.scheduleLivenessTick) },
+		OnRollback:  c.handleRollbackProof,
 
 		ToleratedStall: n.config.ToleratedStall,
 	})
@@ -116,6 +117,16 @@ func (c *controlLoop) resendCallsTo(peer kv.NodeID) {
 	for _, l := range c.node.loops {
 		l.post(func() { l.router.ResendTo(peer) })
 	}
+}
+
+func (c *controlLoop) scheduleLivenessTick() { c.livenessDueAt = 0 }
+
+// ReportDialRefused reports that the address of peer has refused a connection, or has closed it during the handshake.
+func (n *Node) ReportDialRefused(peer kv.NodeID) {
+	n.control.post(func() {
+		n.liveness.ReportDialRefused(peer, n.control.context.Now)
+		n.control.scheduleLivenessTick()
+	})
 }
 
 func (c *controlLoop) tick() {

@@ -140,6 +140,7 @@ func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*
 		},
 		Receive:          d.node.ReceiveFrame,
 		OnConnectionLost: d.node.ReportConnectionLost,
+		OnDialRefused:    d.node.ReportDialRefused,
 		Logger:           d.config.Logger,
 	}))
 	d.RunInBackground(func() { d.logSyncer.runWorker(d.ctx) })

@@ -14,6 +14,16 @@ func (s *system) hasQuorumSupport(id nodeID, at timestamp) bool {
 	return false
 }
 
+// canConfirmTerm mirrors handleLeaseQuery, for a query that the leader sends now. Terms only rise, so a later delivery confirms no more.
+func (s *system) canConfirmTerm(id nodeID) bool {
+	for peer := range nodeID(nodeCount) {
+		if peer != id && s.nodes[peer].term == s.nodes[id].term {
+			return true
+		}
+	}
+	return !s.hasRule(confirmTermForFreshRead)
+}
+
 func (s *system) isReadPending() bool { return s.hasRead && s.readTerm == 0 }
 
 // serveRead mirrors Leaseholder.evaluate, after the sync that HasLease waits for.

@@ -19,7 +19,7 @@ func (s system) exchangeHeartbeat(leaderID, followerID nodeID, ceiling timestamp
 	steps.Add(s.state, "node %d promises node %d, with a ceiling %v", followerID, leaderID, ceiling)
 }
 
-// withdrawPromise ends an epoch. The peer's view of the promise has expired by then.
+// withdrawPromise ends an epoch. The peer's view of the promise has expired by then, unless the model has early withdrawals.
 func (s system) withdrawPromise(id, peer nodeID, steps *stepList) {
 	n := &s.nodes[id]
 	if !n.granted[peer].isActive {
@@ -31,6 +31,9 @@ func (s system) withdrawPromise(id, peer nodeID, steps *stepList) {
 	n.granted[peer] = promise{}
 	if n.support.leader == peer {
 		n.support = support{}
+	}
+	if s.hasEarlyWithdrawal {
+		steps.Add(s.state, "node %d withdraws its promise to node %d early", id, peer)
 	}
 	if s.hasRule(expireLeaseBeforePromise) {
 		s.expireHeldPromise(peer, id)

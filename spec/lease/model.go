@@ -9,6 +9,7 @@ import (
 const (
 	exclusiveLease         search.Property = "no node holds a lease once a later term has a leader"
 	lockTimestampAboveRead search.Property = "a leader stamps writes above every read served in an earlier term"
+	freshReadIsCurrent     search.Property = "no node serves a fresh read that arrived after a later term had a leader"
 )
 
 // model implements search.Model.
@@ -19,7 +20,10 @@ type model struct {
 	maxRestartCount  uint8
 	// hasTransfer allows one lease transfer, and hasRead one read with the ceilings that it needs.
 	hasTransfer, hasRead bool
-	omittedRule          rule
+	// hasEarlyWithdrawal lets a promise end while its holder still relies on it, as after a refused dial to a
+	// live node, or a freeze of the holder's clock. exclusiveLease does not hold then, and no response needs it.
+	hasEarlyWithdrawal bool
+	omittedRule        rule
 }
 
 // system is a state with its model. A step copies a system and changes the copy.
@@ -82,11 +86,17 @@ func (m *model) FindViolation(current state) search.Property {
 	for id, n := range s.nodes {
 		hasSuccessor := slices.ContainsFunc(s.elections[n.term+1:], func(e election) bool { return e.hasLeader })
 		if hasSuccessor && s.hasQuorumSupport(nodeID(id), belowRead) {
-			return exclusiveLease
+			if !s.hasEarlyWithdrawal {
+				return exclusiveLease
+			}
+			if s.canConfirmTerm(nodeID(id)) {
+				return freshReadIsCurrent
+			}
 		}
-		if n.role == leader && s.readTerm != 0 && n.term > s.readTerm && n.clock == belowRead {
-			return lockTimestampAboveRead
-		}
+	}
+	// A deposed leader may serve the read after its successor's first write, so the clock at the election counts.
+	if s.readTerm != 0 && slices.ContainsFunc(s.elections[s.readTerm+1:], func(e election) bool { return e.hasLeader && e.clock == belowRead }) {
+		return lockTimestampAboveRead
 	}
 	return ""
 }

@@ -11,13 +11,15 @@ var (
 	oneElection     = model{lastTerm: 2, maxCampaignCount: 1, maxRestartCount: 1, hasTransfer: true, hasRead: true}
 	twoElections    = model{lastTerm: 3, maxCampaignCount: 2, hasRead: true}
 	readWithRestart = model{lastTerm: 3, maxCampaignCount: 2, maxRestartCount: 1, hasRead: true}
+	earlyWithdrawal = model{lastTerm: 2, maxCampaignCount: 1, maxRestartCount: 1, hasRead: true, hasEarlyWithdrawal: true}
 )
 
 func TestPropertiesHold(t *testing.T) {
 	for name, m := range map[string]model{
-		"two terms with every fault": oneElection,
-		"three terms with a read":    twoElections,
-		"three terms without a read": {lastTerm: 3, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
+		"two terms with every fault":       oneElection,
+		"three terms with a read":          twoElections,
+		"two terms with early withdrawals": earlyWithdrawal,
+		"three terms without a read":       {lastTerm: 3, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -29,9 +31,11 @@ func TestPropertiesHold(t *testing.T) {
 func TestPropertiesHoldWithLargeBounds(t *testing.T) {
 	modeltest.SkipUnlessLarge(t)
 	for name, m := range map[string]model{
-		"three terms with a read and a restart":  readWithRestart,
-		"three terms with a read and a transfer": {lastTerm: 3, maxCampaignCount: 2, hasTransfer: true, hasRead: true},
-		"four terms":                             {lastTerm: 4, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
+		"three terms with a read and a restart":           readWithRestart,
+		"three terms with a read and a transfer":          {lastTerm: 3, maxCampaignCount: 2, hasTransfer: true, hasRead: true},
+		"two terms with early withdrawals and a transfer": {lastTerm: 2, maxCampaignCount: 1, maxRestartCount: 1, hasTransfer: true, hasRead: true, hasEarlyWithdrawal: true},
+		"three terms with early withdrawals":              {lastTerm: 3, maxCampaignCount: 2, hasRead: true, hasEarlyWithdrawal: true},
+		"four terms":                                      {lastTerm: 4, maxCampaignCount: 3, maxRestartCount: 1, hasTransfer: true},
 	} {
 		t.Run(name, func(t *testing.T) { modeltest.RequireNoViolation(t, &m) })
 	}
@@ -51,6 +55,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		endLeaseAtTransfer:            {"endLeaseAtTransfer", oneElection, exclusiveLease},
 		abandonTransferWithTerm:       {"abandonTransferWithTerm", oneElection, exclusiveLease},
 		releaseOnlyForLaterTerm:       {"releaseOnlyForLaterTerm", twoElections, exclusiveLease},
+		confirmTermForFreshRead:       {"confirmTermForFreshRead", earlyWithdrawal, freshReadIsCurrent},
 		readBelowGrantedCeiling:       {"readBelowGrantedCeiling", oneElection, lockTimestampAboveRead},
 		readBelowOwnCeiling:           {"readBelowOwnCeiling", oneElection, lockTimestampAboveRead},
 		grantDurableCeiling:           {"grantDurableCeiling", oneElection, lockTimestampAboveRead},
@@ -68,5 +73,14 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 			t.Parallel()
 			modeltest.RequireViolation(t, &test.model, test.expected)
 		})
+	}
+}
+
+// Without these two rules, a later promise revives a deposed leader, or its successor starts below its reads.
+func TestEarlyWithdrawalNeedsTheEpochAndTheCeiling(t *testing.T) {
+	for _, omitted := range []rule{acknowledgeTermInEpoch, observeCeilingAtWithdrawal} {
+		m := earlyWithdrawal
+		m.omittedRule = omitted
+		modeltest.RequireViolation(t, &m, lockTimestampAboveRead)
 	}
 }

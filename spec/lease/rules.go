@@ -16,6 +16,9 @@ const (
 	abandonTransferWithTerm
 	releaseOnlyForLaterTerm
 
+	// Fresh reads.
+	confirmTermForFreshRead
+
 	// Timestamps.
 	readBelowGrantedCeiling
 	readBelowOwnCeiling

@@ -68,6 +68,7 @@ var (
 	LeaseTransferred      = defineEvent("lease_transfer_started")
 	TransferAbandoned     = defineEvent("lease_transfer_abandoned")
 	PromiseWithdrawn      = defineEvent("promise_withdrawn")
+	PromiseShortened      = defineEvent("promise_shortened")
 	FollowerSuspended     = defineEvent("follower_suspended")
 	LeaderResigned        = defineEvent("leader_resigned")
 	SlownessDetected      = defineEvent("slowness_detected")

@@ -100,9 +100,10 @@ func (c *testCluster) restartNode(n *testNode) {
 			header := wire.FrameHeader{Clock: clock.Peek(), RunID: n.GetRunID(), LogPosition: n.disk.logPosition}
 			c.messages = append(c.messages, sentMessage{from: n, to: c.nodes[to-1], header: header, body: body, arrivesAt: c.now + n.outboundDelay})
 		},
-		Persist:    func(state *State) { n.unsyncedState = state },
-		OnChange:   func() {},
-		OnRollback: func(kv.NodeID, wire.Run) { n.hasDetectedRollback = true },
+		Persist:     func(state *State) { n.unsyncedState = state },
+		OnChange:    func() {},
+		RequestTick: func() {}, // Each step ticks.
+		OnRollback:  func(kv.NodeID, wire.Run) { n.hasDetectedRollback = true },
 	})
 	for _, peer := range c.nodes {
 		n.CountReplica(peer.id, 1)

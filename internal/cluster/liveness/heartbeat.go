@@ -27,6 +27,8 @@ const (
 type exchange struct {
 	promiseExpiry  time.Duration
 	grantedCeiling hlc.Timestamp
+	// isLeader is from the peer's latest heartbeat.
+	isLeader bool
 	// awaitingResponseSince is when the first heartbeat after repliedAt was sent, or zero.
 	awaitingResponseSince time.Duration
 	// silentSince is when the heartbeat after the latest answered one was due.
@@ -49,6 +51,8 @@ type schedule struct {
 	discoveryIndex   int
 	epochCount       uint32
 	requestedCeiling hlc.Timestamp
+	// wallLead is how far cluster time was ahead of the fastest wall clock at the latest heartbeat.
+	wallLead time.Duration
 	// isolationProbedSince is set while each other zone has an overdue peer.
 	isolationProbedSince time.Duration
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
@@ -88,7 +92,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		phase := (time.Duration(t.config.Clock.Peek().Microseconds())*time.Microsecond + heartbeatInterval/2) % heartbeatInterval
 		t.nextHeartbeatAt = now + heartbeatInterval - min(max(phase-heartbeatInterval/2, -maxPhaseStep), maxPhaseStep)
 		t.followWallClocks(now, slewPerHeartbeat)
-		t.raiseCeiling(t.config.Clock.Peek().Add(ceilingLead), now)
+		t.raiseOwnCeiling(now)
 		t.probeSilentZone(now)
 		t.probeIsolation(now)
 		changed = t.sendHeartbeats(now)
@@ -112,6 +116,7 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 			due = min(due, p.promiseExpiry)
 		}
 	}
+	t.renewPromisesIfStepped(now)
 	if changed {
 		t.config.OnChange()
 	}
@@ -132,6 +137,7 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		p.isQuiet.Store(isMonitored && !hasSentData)
 		if !isMonitored {
 			p.awaitingResponseSince = 0
+			p.hasRefusedDial.Store(false)
 			p.suspected.Store(false)
 			continue
 		}
@@ -167,7 +173,7 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 		return
 	}
 	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, QuarantinedNodes: t.announcedQuarantines, AbandonedNodes: t.abandonedNodes}
-	heartbeat.ContinuedRun = t.getContinuedRun(p)
+	heartbeat.ContinuedRun, heartbeat.IsLeader = t.getContinuedRun(p), t.leaderCount.Load() > 0
 	// A node that hears no replies, or only after their promises have expired, asks for none. Otherwise a
 	// one-way partition or a slow link would keep its followers from electing a leader that can serve.
 	hasTimelyReplies := p.hasReplied(now, suspicionTimeout) && t.GetLeastRoundTrip(p.id) < leaseDuration
@@ -203,6 +209,7 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	}
 	if isAdmitted {
 		p.heartbeatAt, reply.IsKnownRunDurable = now, t.IsRunDurable(from, heartbeat.Run.ID)
+		p.isLeader = heartbeat.IsLeader
 		for _, node := range heartbeat.QuarantinedNodes {
 			t.markQuarantined(node, now)
 		}
@@ -253,6 +260,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	t.HandleClockEcho(from, wire.ClockEcho{RunID: reply.RunID, SentAt: reply.SentAt})
 	t.observeContact(p, reply.SentAt, now)
 	t.recordRunFence(p, reply)
+	p.hasRefusedDial.Store(false)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed
 	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {
@@ -302,7 +310,8 @@ func (t *Tracker) followWallClocks(now, slew time.Duration) {
 	}
 	own := time.Duration(t.config.ReadWallClock().UnixNano())
 	t.config.Clock.Observe(hlc.MakeTimestamp(uint64(max(0, min(slowest, own).Microseconds())), 0))
-	if int64(t.config.Clock.Peek().Microseconds()) > (max(fastest, own) + wallTolerance).Microseconds() {
+	t.wallLead = getUnixTime(t.config.Clock.Peek()) - max(fastest, own)
+	if t.wallLead > wallTolerance {
 		t.config.Clock.LowerOffset(slew)
 	}
 	t.synchronized.Store(true)

@@ -21,7 +21,7 @@ const (
 	// heartbeat. The difference tolerates a 5% difference in clock rates.
 	leaseDuration = promiseDuration * 95 / 100
 	// ceilingLead is how far a requested ceiling is ahead of the clock. A
-	// successor's clock jumps by at most ceilingLead - promiseDuration.
+	// successor's clock jumps by at most ceilingLead - promiseDuration, or by all of it after a refused dial.
 	ceilingLead = 450 * time.Millisecond
 	// ceilingStep is the extra lead of the durable ceiling, which saves syncs.
 	ceilingStep = 300 * time.Millisecond
@@ -57,6 +57,8 @@ type Config struct {
 	Persist func(*State)
 	// OnChange reports that an epoch, or the suspicion of a peer, has changed.
 	OnChange func()
+	// RequestTick asks for a call of Tick before its due time. Unlike the others, any goroutine may call it.
+	RequestTick func()
 	// OnRollback reports a peer's proof that this node's disk was rolled back.
 	OnRollback func(peer kv.NodeID, seen wire.Run)
 	// ToleratedStall is added to the lag at which a node or its disk counts as slow, and to the
@@ -72,6 +74,8 @@ type peer struct {
 	replicaCount atomic.Int32
 	watchedUntil atomic.Int64
 	suspected    atomic.Bool
+	// hasRefusedDial is set only while suspected is.
+	hasRefusedDial atomic.Bool
 	// hasSentData is set by a frame from a shard of the peer. isQuiet is set while
 	// the peer is monitored and a heartbeat interval passed without one.
 	hasSentData, isQuiet atomic.Bool
@@ -111,6 +115,9 @@ type Tracker struct {
 	durableCeiling atomic.Uint64
 	synchronized   atomic.Bool
 	isolated       atomic.Bool
+	leaderCount    atomic.Int32
+	// renewalClock is the cluster time at which extra heartbeats are due. It is zero while their Tick is requested.
+	renewalClock atomic.Uint64
 	// fullDiskReportedUntil is when the latest report of any full disk expires.
 	fullDiskReportedUntil atomic.Int64
 
@@ -237,6 +244,7 @@ func (t *Tracker) GetDirectoryVersion(node kv.NodeID) uint64 {
 // hasData is set unless the frame is for the control loop.
 func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader, hasData bool) {
 	t.config.Clock.Observe(header.Clock)
+	t.requestRenewalIfStepped(header.Clock)
 	p := t.getOrCreatePeer(from)
 	p.clockBound.Store(int64(makeClockBound(header.Clock, t.config.ReadMonotonic())))
 	if p.directoryVersion.Load() != header.DirectoryVersion {

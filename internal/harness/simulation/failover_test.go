@@ -182,14 +182,17 @@ func TestTransferLatencyAfterAFault(t *testing.T) {
 	const ms = time.Millisecond
 	// A failover takes the rest of a promise of 400 ms, and an election.
 	const failoverTime, settlingTime, loadTime = 460 * ms, 1000 * ms, 1500 * ms
+	// A refused dial ends that promise after 25 ms.
+	const killedFailoverTime = 70 * ms
 	for name, fault := range map[string]struct {
 		inject func(*transferLoad)
 		// maxP90Increase applies from settlingTime. Longer latencies are waits for locks.
 		maxLatency, maxP90Increase time.Duration
 	}{
-		"leaseholder killed":      {func(l *transferLoad) { l.getLeaseholderHost().Crash(CrashProcess) }, failoverTime, 3 * ms / 2},
+		"leaseholder killed":      {func(l *transferLoad) { l.getLeaseholderHost().Crash(CrashProcess) }, killedFailoverTime, 3 * ms / 2},
 		"leaseholder powered off": {func(l *transferLoad) { l.getLeaseholderHost().Crash(CrashPowerLoss) }, failoverTime, 3 * ms / 2},
-		"zone killed":             {func(l *transferLoad) { l.crashZone(CrashProcess) }, failoverTime, ms},
+		"zone killed":             {func(l *transferLoad) { l.crashZone(CrashProcess) }, killedFailoverTime, ms},
+		"coordinator killed":      {func(l *transferLoad) { l.coordinators[0].Crash(CrashProcess) }, killedFailoverTime, 3 * ms / 2},
 		"zone powered off": {func(l *transferLoad) {
 			l.clientDelay = clientSilenceTimeout
 			l.crashZone(CrashPowerLoss)
@@ -226,6 +229,7 @@ func TestTransferLatencyAfterAFault(t *testing.T) {
 func TestBacklogOfAKilledZoneIsPacedAndEndsSoon(t *testing.T) {
 	const burstCount, maxLatency = 1500, 500 * time.Millisecond
 	l := startTransferLoad(t)
+	l.Network.OmitsRefusals = true // The backlog needs a whole promise to build up.
 	l.crashZone(CrashProcess)
 	l.coordinators = []*Host{l.pickCoordinator()}
 	faultAt := l.now

@@ -33,6 +33,7 @@ var faultsByName = map[string]fault{
 	"one_way_partition": {(*injector).startOneWayPartition, true},
 	"partial_partition": {(*injector).startPartialPartition, true},
 	"staged_partition":  {(*injector).startStagedPartition, true},
+	"false_refusal":     {(*injector).startFalseRefusal, true},
 	"network_noise":     {(*injector).startNoise, true},
 	"slow_disk":         {(*injector).startSlowDisk, true},
 	"disk_stall":        {(*injector).startDiskStall, true},

@@ -48,7 +48,9 @@ type Network struct {
 	// LossReportProbability is the chance that the sender learns of a lost frame
 	// through ReportConnectionLost.
 	LossReportProbability float64
-	Interceptor           Interceptor
+	// OmitsRefusals makes the machine of a dead process drop dials, so that its peers see only the resets.
+	OmitsRefusals bool
+	Interceptor   Interceptor
 
 	cluster *Cluster
 	links   map[[2]*Host]*link
@@ -191,13 +193,4 @@ func (n *Network) sampleExtraDelay() time.Duration {
 
 func (n *Network) reportLoss(sender *process, peer kv.NodeID) {
 	sender.schedule(n.ZoneDelay, func() { sender.node.ReportConnectionLost(peer) })
-}
-
-// resetConnections tells every peer that its connection to the host closed.
-func (n *Network) resetConnections(host *Host) {
-	for _, peer := range n.cluster.Hosts {
-		if peer.process != nil {
-			n.reportLoss(peer.process, host.GetID())
-		}
-	}
 }

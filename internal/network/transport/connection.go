@@ -80,6 +80,7 @@ func (c *connection) serve() {
 	}
 	if wasUsed {
 		l.peer.reportLoss()
+		l.probeListener()
 	}
 }
 

@@ -96,6 +96,7 @@ func (l *link) runDial(queue *sendQueue, dialTime time.Time) {
 		t.config.Logger.Warn("no connection to peer", "peer", l.peer.id, "lane", l.lane, "error", err)
 	}
 	l.peer.reportLoss()
+	l.reportRefusal(err)
 }
 
 // resetForRedial requires l.mutex.

@@ -45,6 +45,8 @@ type Config struct {
 	// OnConnectionLost follows every possible loss of frames to peer, at most
 	// once per 100 ms and peer. It may be nil.
 	OnConnectionLost func(peer kv.NodeID)
+	// OnDialRefused follows each dial of lane 0 that found no process listening at the address of peer. It may be nil.
+	OnDialRefused func(peer kv.NodeID)
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -110,6 +110,8 @@ type Heartbeat struct {
 	QuarantinedNodes []kv.NodeID
 	// AbandonedNodes are rejected permanently. They may include the receiver.
 	AbandonedNodes []kv.NodeID
+	// IsLeader is set if the sender leads any group, so that an early end of its promise would start an election.
+	IsLeader bool
 }
 
 func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
@@ -122,6 +124,7 @@ func (m *Heartbeat) Code(c *codec.Codec) {
 	codec.Uint(c, &m.DirectoryVersion)
 	codec.UintSlice(c, &m.QuarantinedNodes)
 	codec.UintSlice(c, &m.AbandonedNodes)
+	c.Bool(&m.IsLeader)
 }
 
 // StoragePressure says which writes a node's store cannot take.

@@ -91,6 +91,7 @@ func (r *Replica) advanceSyncWindow(f *follower) {
 func (r *Replica) beginLeadership() {
 	r.leadership = &leadership{membershipIndex: r.commitIndex, since: r.context.Now, nextProbeAt: r.context.Now + probeInterval}
 	r.election = election{}
+	r.context.Liveness.CountLeader(1)
 	r.previousMatchedIndex = max(r.previousMatchedIndex, r.matchedIndex)
 	r.leadership.inheritedMatchedIndex, r.matchedIndex = r.previousMatchedIndex, 0
 	r.updateFollowers()
@@ -103,6 +104,7 @@ func (r *Replica) endLeadership() {
 	r.releaseExcessLogBytes()
 	ended := r.leadership
 	r.leadership = nil
+	r.context.Liveness.CountLeader(-1)
 	for _, f := range ended.followers {
 		r.host.cancelSnapshot(f)
 	}

@@ -107,7 +107,7 @@ func (l *Leaseholder) getOrCreateParticipant(transaction *command.Transaction) *
 		recordKey := append(p.keyBytes[:0], transaction.RecordKey...)
 		p.Transaction.RecordKey, p.freeKeyBytes = slices.Clip(recordKey), recordKey[len(recordKey):]
 		l.participants.Insert(transaction.ID.Hash(), p)
-		l.participantOrder = append(l.participantOrder, orderedParticipant{participant: p, checkAt: p.since + pacing.WatchDelay})
+		l.participantOrder = append(l.participantOrder, orderedParticipant{participant: p, checkAt: p.since + pacing.WatchDelay, coordinator: transaction.ID.Coordinator()})
 	} else if p.Transaction.Priority == 0 {
 		// A command that names only the ID created p. Without its priority, it would precede all others.
 		p.Transaction.Priority = transaction.Priority

@@ -116,7 +116,7 @@ func (l *Leaseholder) Tick() {
 // would take its locks in turn, and keep them until its recovery. A live coordinator sends it again.
 func (l *Leaseholder) isAbandoned(r *request) bool {
 	coordinator := r.Owner.Transaction.ID.Coordinator()
-	if l.Context.Now-r.deliveredAt < abandonedRequestAge {
+	if l.Context.Now-r.deliveredAt < abandonedRequestAge && (r.caller.GetRelay() != 0 || !l.Context.Liveness.IsRefusing(coordinator)) {
 		return false
 	}
 	return (!l.Context.IsNodeHealthy(coordinator) && l.Context.Liveness.IsSuspected(coordinator)) || l.hasRestarted(coordinator, r.Owner.Transaction.Incarnation)
@@ -127,14 +127,15 @@ func (l *Leaseholder) checkCoordinators() {
 	var staleIDs []kv.TransactionID
 	for index := range l.participantOrder {
 		p := &l.participantOrder[index]
-		if now < p.checkAt || (now < p.recheckAt && l.Context.IsNodeHealthy(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation)) {
+		isRefusing := l.Context.Liveness.IsRefusing(p.coordinator)
+		if !isRefusing && (now < p.checkAt || (now < p.recheckAt && l.Context.IsNodeHealthy(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation))) {
 			continue
 		}
-		if age := now - p.since; age >= pacing.RecordWatchDelay || (age >= pacing.WatchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
+		if age := now - p.since; isRefusing || age >= pacing.RecordWatchDelay || (age >= pacing.WatchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
 			l.checkCoordinator(p.participant)
 		}
 		if p.staleSince == 0 {
-			p.recheckAt, p.coordinator, p.incarnation = now+recheckInterval, p.Transaction.ID.Coordinator(), p.Transaction.Incarnation
+			p.recheckAt, p.incarnation = now+recheckInterval, p.Transaction.Incarnation
 			if pushAt := p.getPushTime(now); pushAt > now {
 				p.recheckAt = min(p.recheckAt, pushAt)
 			}
@@ -191,9 +192,16 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	_, hasRecord := l.state.FindRecordStatus(id)
 	// The record's leaseholder leaves a slow coordinator's transaction alone, unless requests wait there too.
 	isDue := p.isOverdue || hasRecord || (l.Context.Liveness.IsSlow(id.Coordinator()) && l.delaysOthers(p)) || now-p.staleSince >= recoveryDelay
+	isDue = isDue || (l.mayLackRecord(p) && l.delaysOthers(p))
 	if isDue && p.recovery == nil && now >= p.nextRecoveryAt {
 		l.requestRecovery(p, p.HasWaiters())
 	}
+}
+
+// mayLackRecord reports whether the coordinator of p has exited so soon after its request that it may
+// have sent no record. Then no other leaseholder starts the recovery. Few transactions are that young.
+func (l *Leaseholder) mayLackRecord(p *participant) bool {
+	return p.staleSince-p.since < recoveryDelay && l.Context.Liveness.IsRefusing(p.Transaction.ID.Coordinator())
 }
 
 // delaysOthers reports whether p must be recovered if its coordinator is slow. That would abort an open transaction,

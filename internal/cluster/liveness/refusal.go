@@ -1,0 +1,49 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+)
+
+// A machine whose node has exited refuses connections, which reveals the failure long before a promise expires.
+// A proxy or a firewall can refuse them for a live node too, so the signal only shortens waits. A promise may end
+// at any time: withdrawPromise moves the clock past its ceiling, and a fresh read needs a lease query (spec/lease).
+//
+// All leases have about the same ceiling, so one step of the clock to that ceiling would make them all lapse. The
+// clock therefore takes two steps, and every node renews its promises in between (renewal.go).
+
+const (
+	// withdrawalDelay separates the two steps. It covers the spread of the first, and a heartbeat's round trip.
+	withdrawalDelay = heartbeatInterval / 2
+	// maxWallLead bounds the sum of the steps, which a flapping proxy could otherwise repeat without end.
+	// While cluster time leads wall time by more, promises last until they expire.
+	maxWallLead = 2 * time.Second
+)
+
+// ReportDialRefused suspects node until it responds to a heartbeat. If node leads a group, it also ends the promise
+// to it after withdrawalDelay, unless a heartbeat renews that first. The caller must then call Tick.
+func (t *Tracker) ReportDialRefused(node kv.NodeID, now time.Duration) {
+	t.ReportConnectionLost(node, now)
+	p := t.getOrCreatePeer(node)
+	if !p.hasRefusedDial.Swap(true) {
+		t.config.OnChange()
+	}
+	withdrawAt := now + withdrawalDelay
+	if p.promisedEpoch.Load() == 0 || !p.isLeader || p.promiseExpiry <= withdrawAt || t.wallLead > maxWallLead {
+		return
+	}
+	t.config.Metrics.Count(metrics.PromiseShortened)
+	p.promiseExpiry = withdrawAt
+	t.config.Clock.Observe(p.grantedCeiling.Add(-ceilingLead / 2))
+}
+
+// IsRefusing reports whether node has refused a connection, and has responded to no heartbeat since.
+// Its process has then probably exited. Any goroutine may call it.
+func (t *Tracker) IsRefusing(node kv.NodeID) bool {
+	return t.getOrCreatePeer(node).hasRefusedDial.Load()
+}
+
+// CountLeader adds delta to the number of local replicas that are leaders. Any goroutine may call it.
+func (t *Tracker) CountLeader(delta int32) { t.leaderCount.Add(delta) }
