@@ -16,6 +16,14 @@ func (p *Placer) observeProvisionalRestore() {
 	}
 }
 
+// refreshIfRestoreIsUnconfirmed learns of the reopening within a repairInterval. A node that shares no
+// group with a better informed one would otherwise refuse requests until its next report to the system group.
+func (p *Placer) refreshIfRestoreIsUnconfirmed() {
+	if p.provisionalRestoreSince != 0 && p.loop.Now-p.provisionalRestoreSince >= restoreConfirmationTimeout {
+		p.cache.RefreshDirectory(func(error) {})
+	}
+}
+
 // revertUnconfirmedRestore runs on the system group's leaseholder. Its change competes with
 // the confirmation for one version, so it never opens a cluster with restored rows.
 func (p *Placer) revertUnconfirmedRestore() {

@@ -79,13 +79,14 @@ func (p *Placer) announceQuarantine(quarantinedStoreID uint64, address string) {
 // startRepairIfDue reassigns the replicas of lost nodes, if this node holds the
 // system group's lease. Each group's leader then carries out the change.
 func (p *Placer) startRepairIfDue() {
+	p.observeProvisionalRestore()
 	if p.loop.Now < p.nextRepairAt {
 		return
 	}
 	elapsed := p.loop.Now - p.nextRepairAt + repairInterval
 	p.nextRepairAt = p.loop.Now + repairInterval
 	p.reinstateIfDisplaced()
-	p.observeProvisionalRestore()
+	p.refreshIfRestoreIsUnconfirmed()
 	if p.loop.Directory.Groups[kv.SystemGroupID].FindReplica(p.loop.NodeID) == 0 {
 		p.observedSince, p.planner = nil, nil
 		return
