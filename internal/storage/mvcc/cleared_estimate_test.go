@@ -14,12 +14,7 @@ func TestEstimateOfClearedSpansSurvivesTheirMerges(t *testing.T) {
 		"two spans": {{Start: []byte{0x10}, End: []byte{0x50}}, {Start: []byte{0xb0}, End: []byte{0xf0}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := openStoreWithoutMerges(t, Options{Directory: "store", FS: vfs.NewMem(), MemtableBytes: 1 << 20})
-			session := store.NewSession()
-			defer func() {
-				session.Close()
-				requireNoError(t, store.Close())
-			}()
+			store, session := openSessionWithoutMerges(t, Options{Directory: "store", FS: vfs.NewMem(), MemtableBytes: 1 << 20})
 			newScaledLedger(1000).writeTransfers(session, 10_000, false)
 			requireNoError(t, store.Flush())
 			mergeIntoLowerTier(t, store, upperTier)

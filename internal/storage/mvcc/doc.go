@@ -6,7 +6,7 @@
 // Pebble's memtable is not used. A commit (commit.go) appends to a write buffer
 // (package writebuffer), which a flush (flush.go) turns into tables that Pebble
 // ingests. A point read (lookup.go) consults the buffers, the key filter, the
-// version cache and only then Pebble. A scan merges the buffers with Pebble
+// version cache and only then single tables (table_lookup.go). A scan merges the buffers with Pebble
 // (view.go).
 //
 // Pebble's compactions are not used either. Versions pass through two tiers (tier.go).

@@ -64,7 +64,7 @@ func (b *filterBuilder) addFlushedHashes(filter *keyFilter) {
 	}
 }
 
-// HasKeyFilter is false from Open until the filter is loaded. Each lookup of an absent key reads the tables until then.
+// HasKeyFilter is false from Open until the filter is loaded. Each lookup of an absent key tests the tables' filters until then.
 func (s *Store) HasKeyFilter() bool { return s.keyFilter.Load() != nil }
 
 // requestFilterMaintenance follows each flush.

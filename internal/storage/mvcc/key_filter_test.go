@@ -140,7 +140,7 @@ func TestRestartBuildsTheKeyFilterWithoutReadingTheRows(t *testing.T) {
 		}
 		return nil
 	}))))
-	store.mergeTask.run = func() {}
+	store.mergeTask.run, store.indexTask.run = func() {}, func() {}
 	requireNoError(t, store.openDatabase())
 	waitUntilFilterLoaded(store)
 	if count := readCount.Load(); count > keyCount*valueBytes/sstwriter.DataBlockBytes/3 {

@@ -96,7 +96,8 @@ func (l *largeReadBenchmark) restartStore(b *testing.B) {
 	// The sizes are those that a server derives from its memory.
 	l.store = newStore(Options{
 		Directory: l.directory, FS: l.meter, MemtableBytes: uint64(memtableBytes / l.scale),
-		CacheBytes: int64(min(l.shape.memoryBytes/32, 1<<30) / l.scale), KeyFilterBytes: int64(l.shape.memoryBytes / 4 / l.scale),
+		CacheBytes: int64(l.shape.memoryBytes / 16 / l.scale), TableFilterBytes: int64(l.shape.memoryBytes / 8 / l.scale),
+		KeyFilterBytes: int64(l.shape.memoryBytes / 4 / l.scale),
 	})
 	l.store.mergeTask.run = func() {}
 	l.store.versionCache = newVersionCache(0) // Every balance is cold.

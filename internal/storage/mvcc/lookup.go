@@ -131,61 +131,42 @@ func (s *Session) seekTables(key []byte) rowcodec.Row {
 	}
 	found, isPreloaded := s.findPreloadedRow(key)
 	if !isPreloaded {
-		s.closeStaleIterators()
-		if found = s.seekTier(lowerTier, key); rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
-			found = rowcodec.ChooseFirstRow(s.seekTier(upperTier, key), found)
-		}
-		s.store.readWait.observeLookup(s.iterators[:])
+		found = s.readTables(key)
 	}
 	if s.recording.IsCancelled() {
-		return nil // found may lack the row of one tier, so no cache may keep it.
+		return nil // found may lack the row of one table, so no cache may keep it.
 	} else if s.recording != nil {
 		s.recording.recordRow(key, found)
 	}
 	return found
 }
 
-func (s *Session) seekTier(source tier, key []byte) rowcodec.Row {
-	if s.iteratorTables == nil {
-		s.iteratorTables = s.store.pinTables()
+func (s *Session) readTables(key []byte) rowcodec.Row {
+	s.unpinStaleTables()
+	if s.tableLookup.tables == nil {
+		s.tableLookup.tables = s.store.pinTables()
 	}
-	iterator := s.iterators[source]
-	if iterator == nil {
-		var err error
-		iterator, err = s.iteratorTables.newPointIterator(source)
-		s.iterators[source] = iterator
-		s.store.latch.PanicOnError(err)
-	}
-	if !iterator.SeekPrefixGE(key) {
-		s.store.latch.PanicOnError(iterator.Error())
-		return nil
-	}
-	value, err := iterator.ValueAndErr()
+	s.tableLookup.recording = s.recording
+	found, err := s.tableLookup.findRow(key)
 	s.store.latch.PanicOnError(err)
-	if s.recording.observeValue(len(value)); s.recording.IsCancelled() {
-		return nil
+	if !s.isPrefetched {
+		s.store.readWait.addSample(s.tableLookup.readWait)
 	}
-	s.tableRows[source] = rowcodec.AppendRow(s.tableRows[source][:0], iterator.Key(), value)
-	return s.tableRows[source]
+	return found
 }
 
-// closeStaleIterators closes iterators that lack a flush or pin obsolete tables.
-func (s *Session) closeStaleIterators() {
-	if s.iteratorTables != nil && s.iteratorTables != s.store.tables.Load() {
-		s.closeIterators()
+// unpinStaleTables releases tables that lack a flush or are obsolete.
+func (s *Session) unpinStaleTables() {
+	if s.tableLookup.tables != s.store.tables.Load() {
+		s.unpinTables()
 	}
 }
 
-func (s *Session) closeIterators() {
-	for _, iterator := range s.iterators {
-		if iterator != nil {
-			_ = s.store.latch.RecordError(iterator.Close())
-		}
+func (s *Session) unpinTables() {
+	if s.tableLookup.tables != nil {
+		s.tableLookup.tables.unpinTables()
+		s.tableLookup.tables = nil
 	}
-	if s.iteratorTables != nil {
-		s.iteratorTables.unpinTables()
-	}
-	s.iterators, s.iteratorTables = [tierCount]*tierIterator{}, nil
 }
 
 // copyVersion is DecodeVersionRow with a Value that the caller owns.

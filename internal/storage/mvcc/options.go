@@ -34,11 +34,13 @@ type Options struct {
 	FS vfs.FS
 	// MaxClusterVersion is the highest version whose stores may be opened; 0 is that of the binary.
 	MaxClusterVersion clusterversion.Version
-	// CacheBytes limits the block cache; 0 is 256 MiB. The version cache adds a
-	// quarter as much. Both grow on use.
-	CacheBytes int64
+	// CacheBytes limits the block cache; 0 is 256 MiB. VersionCacheBytes limits the
+	// version cache; 0 is a quarter of CacheBytes. Both grow on use.
+	CacheBytes, VersionCacheBytes int64
 	// KeyFilterBytes limits the key filter, which grows on use; 0 is half of CacheBytes.
 	KeyFilterBytes int64
+	// TableFilterBytes limits the pages of the tables' filters, which grow on use; 0 is CacheBytes.
+	TableFilterBytes int64
 	// MemtableBytes is the size at which the write buffer is flushed; 0 is 32 MiB.
 	// It grows on use. A slow disk lets the buffers reach 4 times as much.
 	MemtableBytes uint64
@@ -73,7 +75,9 @@ func (o Options) applyDefaults() Options {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.VersionCacheBytes = cmp.Or(o.VersionCacheBytes, o.CacheBytes/versionCacheDivisor)
 	o.KeyFilterBytes = cmp.Or(o.KeyFilterBytes, o.CacheBytes/keyFilterDivisor)
+	o.TableFilterBytes = cmp.Or(o.TableFilterBytes, o.CacheBytes)
 	o.MemtableBytes = max(cmp.Or(o.MemtableBytes, defaultMemtableBytes), minMemtableBytes)
 	o.OutcomePeriod = max(cmp.Or(o.OutcomePeriod, time.Minute), minOutcomePeriod)
 	return o

@@ -42,18 +42,6 @@ func (m *readWaitMonitor) addSample(wait time.Duration) {
 	}
 }
 
-// observeLookup resets the statistics of the iterators, of which some may be nil.
-func (m *readWaitMonitor) observeLookup(tiers []*tierIterator) {
-	var wait time.Duration
-	for _, iterator := range tiers {
-		if iterator != nil {
-			wait += iterator.Stats().InternalStats.BlockReadDuration
-			iterator.ResetStats()
-		}
-	}
-	m.addSample(wait)
-}
-
 // observeScan adds the mean wait of the blocks that missed the cache.
 func (m *readWaitMonitor) observeScan(tiers []*tierIterator) {
 	var wait time.Duration
@@ -118,11 +106,15 @@ func (p *Preload) Run() {
 	session := p.store.NewSession()
 	defer session.Close()
 	p.rows, p.tables = make(map[string]rowcodec.Row, len(p.keys)), p.store.tables.Load()
-	session.recording = p
+	session.recording, session.isPreloading = p, true
 	for index := 0; index < len(p.keys) && !p.isCancelled && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
+		if index%maxPrefetchedKeyCount == 0 {
+			p.store.prefetchVersions(p.keys[index+1 : min(index+maxPrefetchedKeyCount, len(p.keys))])
+		}
+		session.isPrefetched = index%maxPrefetchedKeyCount != 0
 		session.findRow(p.keys[index])
 	}
-	session.recording = nil
+	session.recording, session.isPrefetched = nil, false
 	for _, read := range p.reads {
 		read(session)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 func TestScanCostDoesNotGrowWithHistory(t *testing.T) {
@@ -65,13 +64,16 @@ func TestBloomFiltersServeReadsOfAbsentKeys(t *testing.T) {
 	requireNoError(t, store.Flush())
 	waitUntilFilterLoaded(store)
 	store.keyFilter.Store(nil)
-	keys := rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{})
-	requireNoError(t, store.db.Compact(t.Context(), keys.Lower, keys.Upper, false))
+	countBlockAccesses := func() int64 {
+		metrics := store.db.Metrics().BlockCache
+		return metrics.Hits + metrics.Misses
+	}
+	initialCount := countBlockAccesses()
 	for index := range keyCount {
 		requireEqual(t, "version", session.Get(fmt.Appendf(nil, "%d-absent", index), hlc.MaxTimestamp), kv.Version{})
 	}
-	if hitCount := store.db.Metrics().Filter.Hits; hitCount < keyCount*9/10 {
-		t.Fatalf("filter hit_count=%d, expected nearly %d", hitCount, keyCount)
+	if accessCount := countBlockAccesses() - initialCount; accessCount > keyCount/10 {
+		t.Fatalf("block_access_count=%d, expected at most %d", accessCount, keyCount/10)
 	}
 }
 

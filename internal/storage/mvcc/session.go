@@ -21,18 +21,19 @@ type Session struct {
 	batch writebuffer.Batch
 	// pinned is the buffers of the point reads since the last Commit, or nil.
 	pinned *writebuffer.Set
-	// iterators serve point reads while iteratorTables is current. They are opened on use.
-	iterators      [tierCount]*tierIterator
-	iteratorTables *tableSet
-	keyBuffer      []byte
-	valueBuffer    []byte
-	// tableRows and cachedRow back the result of FindRow.
-	tableRows [tierCount]rowcodec.Row
+	// tableLookup serves point reads. It pins its tables on use, and until they are replaced.
+	tableLookup tableLookup
+	keyBuffer   []byte
+	valueBuffer []byte
+	// cachedRow backs a result of FindRow.
 	cachedRow cachedRow
 	// peekedValue is the latest value of PeekVersion in a build with invariants.
 	peekedValue []byte
 	// While isPlanning is set, a read of Pebble only sets needsTables.
 	isPlanning, needsTables bool
+	// isPreloading is set if the session runs a Preload, and so expects to wait for the disk. isPrefetched is
+	// set if the present lookup was started earlier, so that its wait says nothing about the disk.
+	isPreloading, isPrefetched bool
 	// filterNegativeCount is added to the store's counter by Commit.
 	filterNegativeCount uint64
 	// recording receives the rows that are read from Pebble, and preload supplies them.
@@ -95,7 +96,7 @@ func (s *Session) InterruptCollection(spans []kv.Span) {
 func (s *Session) Commit() {
 	s.commitWrites()
 	s.unpinBuffers()
-	s.closeStaleIterators()
+	s.unpinStaleTables()
 	if s.filterNegativeCount > 0 {
 		s.store.counters.filterNegativeCount.Add(s.filterNegativeCount)
 		s.filterNegativeCount = 0
@@ -115,5 +116,5 @@ func (s *Session) commitWrites() {
 // Close discards the uncommitted writes. It never panics: Store.Close reports a failure.
 func (s *Session) Close() {
 	s.unpinBuffers()
-	s.closeIterators()
+	s.unpinTables()
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/pointread"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
@@ -38,8 +39,11 @@ type Store struct {
 	keyLog        keyLog
 	versionCache  *versionCache
 	tables        atomic.Pointer[tableSet]
-	ingestion     *ingestionLock
-	// tableBytes is the size at which a table ends. A read that misses the cache loads its whole filter.
+	tableCache    *pointread.Cache
+	// areIndexesLoaded is set once loadAllIndexes has succeeded.
+	areIndexesLoaded atomic.Bool
+	ingestion        *ingestionLock
+	// tableBytes is the size at which a table ends.
 	tableBytes       int
 	stagedTableCount atomic.Uint64
 	merger           merger
@@ -75,8 +79,8 @@ type Store struct {
 	flushMutex sync.Mutex
 	pace       *flushPace
 
-	background                                                                      backgroundGroup
-	sortTask, flushTask, mergeTask, filterTask, parityTask, growthTask, releaseTask backgroundTask
+	background                                                                                 backgroundGroup
+	sortTask, flushTask, mergeTask, filterTask, indexTask, parityTask, growthTask, releaseTask backgroundTask
 }
 
 // Open opens or creates the store in options.Directory. It rejects an unknown
@@ -102,7 +106,7 @@ func newStore(options Options) *Store {
 		latch:        tablefs.NewLatch(options.Logger),
 		tableBytes:   int(min(options.MemtableBytes/tablesPerBuffer, maxTableBytes)),
 		merger:       merger{summaries: map[string]tableSummary{}},
-		versionCache: newVersionCache(options.CacheBytes / versionCacheDivisor),
+		versionCache: newVersionCache(options.VersionCacheBytes),
 	}
 	s.fs = tablefs.New(options.FS, s.latch, options.KeepsObsoleteTables)
 	s.pebbleOptions = makePebbleOptions(s.options, s.repairer.WrapFS(s.fs), s.latch)
@@ -114,6 +118,7 @@ func newStore(options Options) *Store {
 	s.flushTask = backgroundTask{run: s.flushFullBuffer, group: &s.background}
 	s.mergeTask = backgroundTask{run: s.mergeWhileDue, group: &s.background}
 	s.filterTask = backgroundTask{run: s.maintainKeyFilter, group: &s.background}
+	s.indexTask = backgroundTask{run: s.loadAllIndexes, group: &s.background}
 	s.parityTask = backgroundTask{run: s.writeMissingParity, group: &s.background}
 	return s
 }
@@ -129,7 +134,14 @@ func (s *Store) openPebble() error {
 	}
 	s.pebbleOptions.ErrorIfNotExists = len(tables) > 0
 	s.pebbleOptions.EnsureDefaults()
-	s.db, err = pebble.Open(s.options.Directory, s.pebbleOptions)
+	blocks := pebble.NewCache(s.pebbleOptions.CacheSize)
+	defer blocks.Unref()
+	pebbleOptions := s.pebbleOptions.Clone()
+	pebbleOptions.Cache = blocks
+	s.db, err = pebble.Open(s.options.Directory, pebbleOptions)
+	if err == nil {
+		s.tableCache = pointread.NewCache(pebbleOptions.FS, blocks, s.options.TableFilterBytes)
+	}
 	return tablefs.MarkCorruption(err, os.ErrNotExist, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine)
 }
 
@@ -149,7 +161,7 @@ func (s *Store) openDatabase() error {
 		err = writeFormatMarker(s.options)
 	}
 	if err == nil {
-		err = s.publishTables(nil)
+		err = s.publishTables()
 	}
 	if err == nil {
 		err = s.checkTableSizes()
@@ -167,6 +179,9 @@ func (s *Store) openDatabase() error {
 		return errors.Join(err, s.closeDatabase())
 	}
 	s.background.isRunning.Store(true)
+	if !s.options.MergesSynchronously && !s.hasLostRows {
+		s.indexTask.requestRun()
+	}
 	s.requestFilterMaintenance()
 	s.requestMerges()
 	return nil

@@ -189,9 +189,14 @@ func (l *tableLayout) measurePartition(p partition) partitionLayout {
 	return result
 }
 
+// findKeyInterval returns the index of the interval that contains key.
+func (l *tableLayout) findKeyInterval(key []byte) int {
+	return max(l.findInterval(keyBoundary{key: key, isAfter: true})-1, 0)
+}
+
 // findIntervals returns the indexes of the intervals that overlap keys.
 func (l *tableLayout) findIntervals(keys rowcodec.Bounds) (start, end int) {
-	return max(l.findInterval(keyBoundary{key: keys.Lower, isAfter: true})-1, 0), l.findInterval(keyBoundary{key: keys.Upper})
+	return l.findKeyInterval(keys.Lower), l.findInterval(keyBoundary{key: keys.Upper})
 }
 
 // hasTables reports whether a table of source overlaps keys.

@@ -25,6 +25,7 @@ type tableSet struct {
 	// origin keeps the tables on the disk. It is only cloned.
 	origin *pebble.Iterator
 	layout *tableLayout
+	files  tableFiles
 	// pinCount counts the users, and the store until the next ingestion.
 	pinCount pincount.Counter
 }
@@ -40,19 +41,16 @@ func (s *Store) pinTables() *tableSet {
 	}
 }
 
+// unpinTables closes the set in the background, because the last user of obsolete tables waits for Pebble's mutex.
 func (t *tableSet) unpinTables() {
-	if t.pinCount.RemovePin() {
-		t.store.closeInBackground(t.origin)
+	if t.pinCount.RemovePin() && !t.store.background.startGoroutine(t.closeTables) {
+		t.closeTables()
 	}
 }
 
-// closeInBackground is for an iterator that may be the last user of obsolete tables,
-// and then waits for Pebble's mutex.
-func (s *Store) closeInBackground(iterator *pebble.Iterator) {
-	closeIterator := func() { _ = s.latch.RecordError(iterator.Close()) }
-	if !s.background.startGoroutine(closeIterator) {
-		closeIterator()
-	}
+// closeTables closes the files first, because a table with an open descriptor is not freed gradually.
+func (t *tableSet) closeTables() {
+	_ = t.store.latch.RecordError(errors.Join(t.files.unpinFiles(), t.origin.Close()))
 }
 
 func (s *Store) getLayout() *tableLayout { return s.tables.Load().layout }
@@ -94,7 +92,7 @@ func (s *Store) ingestTables(tables []stagedTable, removed rowcodec.Bounds) (err
 	if err = s.latch.RecordError(err); err != nil {
 		return err
 	}
-	return s.latch.RecordError(s.publishTables(tables))
+	return s.latch.RecordError(s.publishTables())
 }
 
 // listPebbleTables returns a *tablefs.TableError if a table is missing. Pebble has its number only in the text of its error.
@@ -110,7 +108,7 @@ func (s *Store) listPebbleTables() ([][]pebble.SSTableInfo, error) {
 }
 
 // publishTables moves the readers to Pebble's present tables.
-func (s *Store) publishTables(added []stagedTable) (err error) {
+func (s *Store) publishTables() (err error) {
 	var levels [][]pebble.SSTableInfo
 	// Pebble cannot list the tables if one is missing.
 	if !s.hasLostRows {
@@ -123,8 +121,11 @@ func (s *Store) publishTables(added []stagedTable) (err error) {
 		return err
 	}
 	tables.pinCount.AddFirstPin()
-	if !s.hasLostRows {
-		err = tables.loadIndexes(added)
+	if previous := s.tables.Load(); previous == nil {
+		tables.files = s.pinFiles(levels, tables.layout, tableFiles{})
+	} else {
+		tables.files = s.pinFiles(levels, tables.layout, previous.files)
+		err = tables.loadNewIndexes(previous.files)
 	}
 	if previous := s.tables.Swap(tables); previous != nil {
 		previous.unpinTables()
@@ -133,25 +134,6 @@ func (s *Store) publishTables(added []stagedTable) (err error) {
 		s.parityTask.requestRun()
 	}
 	return err
-}
-
-// loadIndexes reads the filters and indexes of new tables into the cache. Each takes up
-// to a millisecond, which a read on an event loop would spend otherwise.
-func (t *tableSet) loadIndexes(added []stagedTable) error {
-	for _, table := range added {
-		if table.lastKey == nil || !rowcodec.Keyspace(table.lastKey[0]).HasPointReads() {
-			continue
-		}
-		iterator, err := t.newPointIterator(table.tier)
-		if err != nil {
-			return err
-		}
-		iterator.SeekPrefixGE(table.lastKey)
-		if err := iterator.Close(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // estimateTierBytes may read table indexes from the disk. It counts whole blocks.
@@ -182,5 +164,6 @@ func (s *Store) closeDatabase() error {
 		tables.unpinTables()
 	}
 	defer s.fs.Close()
+	defer s.tableCache.Close()
 	return s.db.Close()
 }

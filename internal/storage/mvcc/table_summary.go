@@ -3,7 +3,7 @@ package mvcc
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	garbagePropertyName = "parakv.garbage"
+	garbagePropertyName    = "parakv.garbage"
+	overwritesPropertyName = "parakv.overwrites"
 	// pebbleTrailerBytes is the sequence number and kind that Pebble appends to each key.
 	pebbleTrailerBytes = 8
 )
@@ -28,6 +29,34 @@ type garbageSummary struct {
 	oldest, newest hlc.Timestamp
 	// clearedBytes are hidden by the table's range deletions.
 	clearedBytes uint64
+	// overwrites is a property of its own, which a table from before store format 7 lacks.
+	overwrites overwriteSummary
+}
+
+// overwriteSummary is the part of garbageSummary.rowCount whose size is known. A version in another
+// table counts as large as the value that overwrites it. The size of one below a deletion is unknown.
+type overwriteSummary struct {
+	// rowBytes is the size of the keys and values before compression.
+	rowCount, rowBytes uint64
+}
+
+// Code implements codec.Value.
+func (o *overwriteSummary) Code(c *codec.Codec) {
+	codec.Uint(c, &o.rowCount)
+	codec.Uint(c, &o.rowBytes)
+}
+
+// addRow follows garbageSummary.addRows. It ignores a deletion.
+func (o *overwriteSummary) addRow(key, value []byte) {
+	if len(value) > 0 {
+		o.rowCount++
+		o.rowBytes += uint64(len(key) + len(value))
+	}
+}
+
+func (o *overwriteSummary) addShare(other overwriteSummary, share float64) {
+	o.rowCount += uint64(math.Round(share * float64(other.rowCount)))
+	o.rowBytes += uint64(math.Round(share * float64(other.rowBytes)))
 }
 
 // Code implements codec.Value.
@@ -85,12 +114,17 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 		properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
 		summary.rowCount, summary.fileBytes = properties.NumEntries, uint64(tableBytes)
 		summary.rowBytes = properties.RawKeySize + properties.RawValueSize - properties.NumEntries*pebbleTrailerBytes
-		encoded := properties.UserProperties[garbagePropertyName]
-		if summary.isPlain = len(encoded) > 0 && properties.NumDeletions == 0; len(encoded) == 0 {
+		if err != nil {
+			return err
+		}
+		hasGarbageSummary, err := tablefs.DecodeProperty(&properties, garbagePropertyName, &summary.garbage)
+		summary.isPlain = hasGarbageSummary && properties.NumDeletions == 0
+		if !hasGarbageSummary {
 			// A table of format version 2 may have any garbage.
 			summary.garbage.addRows(cmp.Or(2*properties.NumDeletions, 1), 1, 1)
-		} else if err := codec.Decode([]byte(encoded[1:]), &summary.garbage); err != nil {
-			return fmt.Errorf("%w: property=%s: %w", ErrCorrupt, garbagePropertyName, err)
+		}
+		if err == nil {
+			_, err = tablefs.DecodeProperty(&properties, overwritesPropertyName, &summary.garbage.overwrites)
 		}
 		if err == nil && summary.garbage.clearedBytes > 0 {
 			summary.rangeDeletions, err = tablefs.ReadRangeDeletions(reader)
@@ -99,6 +133,3 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 	})
 	return summary, err
 }
-
-// encodeGarbageProperty starts with the number of a collector, as Pebble expects of a table's property.
-func encodeGarbageProperty(summary *garbageSummary) []byte { return codec.Append([]byte{0}, summary) }

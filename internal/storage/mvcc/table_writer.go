@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/pointread"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
@@ -13,10 +14,8 @@ import (
 
 // stagedTable is a synced table that Pebble has yet to ingest.
 type stagedTable struct {
-	path string
-	tier tier
-	// lastKey is logical, and nil if the table has only range deletions.
-	lastKey   []byte
+	path      string
+	tier      tier
 	fileBytes uint64
 }
 
@@ -28,15 +27,16 @@ type tableWriter struct {
 	keyBuffer []byte
 	// rowBytes is the size of the keys and values so far.
 	rowBytes int
-	// garbage is stored by finishTable.
-	garbage garbageSummary
+	// garbage and timestamps are stored by finishTable.
+	garbage    garbageSummary
+	timestamps pointread.TimestampBounds
 }
 
 // createTable starts a table, which finishTable must end. waitForWrite, which may be nil,
 // precedes each write to the disk, with about the size of its content before compression.
 func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tableWriter, error) {
 	fs := s.pebbleOptions.FS
-	w := &tableWriter{stagedTable: stagedTable{tier: target}}
+	w := &tableWriter{stagedTable: stagedTable{tier: target}, timestamps: pointread.MakeEmptyBounds()}
 	w.path = fs.PathJoin(s.options.Directory, fmt.Sprint(tablefs.StagedTablePrefix, s.stagedTableCount.Add(1), tablefs.TableSuffix))
 	file, err := fs.Create(w.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -64,6 +64,9 @@ func (w *tableWriter) convertKey(key []byte) []byte {
 
 func (w *tableWriter) putRow(key, value []byte) error {
 	w.rowBytes += len(key) + len(value)
+	if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
+		w.timestamps.AddTimestamp(rowcodec.GetVersionTimestamp(key))
+	}
 	return w.writer.PutRow(w.convertKey(key), value)
 }
 
@@ -78,16 +81,17 @@ func (w *tableWriter) deleteRange(keys rowcodec.Bounds) error {
 func (w *tableWriter) finishTable(cause error) (stagedTable, error) {
 	err := cause
 	if err == nil {
-		w.fileBytes, err = w.writer.FinishTable(map[string][]byte{garbagePropertyName: encodeGarbageProperty(&w.garbage)})
+		w.fileBytes, err = w.writer.FinishTable(map[string][]byte{
+			garbagePropertyName:              tablefs.EncodeProperty(&w.garbage),
+			overwritesPropertyName:           tablefs.EncodeProperty(&w.garbage.overwrites),
+			pointread.TimestampsPropertyName: tablefs.EncodeProperty(&w.timestamps),
+		})
 	}
 	if err == nil {
 		err = w.file.Sync()
 	}
 	if err = errors.Join(err, w.file.Close()); err != nil {
 		return w.stagedTable, fmt.Errorf("write table path=%q: %w", w.path, err)
-	}
-	if lastKey := w.writer.GetLastKey(); lastKey != nil {
-		w.lastKey = appendLogicalKey(nil, lastKey)
 	}
 	return w.stagedTable, nil
 }

@@ -23,8 +23,8 @@ const (
 	minDataBlockBytes = DataBlockBytes / 2
 	// maxRowOverheadBytes includes the header of a block in Pebble's cache, so that a block fits an allocation of DataBlockBytes.
 	maxRowOverheadBytes = 512
-	// indexBlockBytes is the size from which the index has two levels.
-	indexBlockBytes = 256 << 10
+	// indexBlockBytes is the size at which a partition of the index ends, so that it fits an allocation of 4 KiB.
+	indexBlockBytes = 4<<10 - maxRowOverheadBytes
 )
 
 // Writer writes one table. Its first error is permanent.
@@ -68,9 +68,6 @@ func New(output io.Writer, isCompressed bool) *Writer {
 	}
 	return w
 }
-
-// GetLastKey returns the key of the last row, or nil. It is valid until the next row.
-func (w *Writer) GetLastKey() []byte { return w.lastKey }
 
 // PutRow takes a key above those of all earlier rows.
 func (w *Writer) PutRow(key, value []byte) error {

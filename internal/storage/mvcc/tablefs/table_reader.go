@@ -84,10 +84,15 @@ func useTableReader(table vfs.File, use func(*sstable.Reader) error) error {
 
 // NewTableReader returns a reader without a cache, which closes table. After an error, table is closed.
 func NewTableReader(table vfs.File) (*sstable.Reader, error) {
+	return NewCachedTableReader(table, block.ReaderOptions{})
+}
+
+// NewCachedTableReader is NewTableReader with the block cache of options.
+func NewCachedTableReader(table vfs.File, options block.ReaderOptions) (*sstable.Reader, error) {
 	readable, err := sstable.NewSimpleReadable(table)
 	if err == nil {
 		var reader *sstable.Reader
-		if reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: rowcodec.Comparer, Filters: filterPolicies}); err == nil {
+		if reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{ReaderOptions: options, Comparer: rowcodec.Comparer, Filters: filterPolicies}); err == nil {
 			return reader, nil
 		}
 	}
