@@ -151,6 +151,7 @@ func (w *flushWriter) writeRows(writer *tableWriter, rows writebuffer.SortedRows
 			} else if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
 				// The newer version overwrites this one, which may overwrite a flushed one.
 				writer.garbage.addRows(1, rowcodec.GetVersionTimestamp(key), rowcodec.GetVersionTimestamp(previousKey))
+				writer.garbage.overwrites.addRow(key, r.GetValue())
 			}
 			previousKey = key
 		}
@@ -181,6 +182,7 @@ func (w *flushWriter) indexFirstRows(rows []rowcodec.Row, garbage *garbageSummar
 		w.newest = max(w.newest, timestamp)
 		if !isNewKey && !r.IsInsertion() {
 			garbage.addRows(1, timestamp, timestamp)
+			garbage.overwrites.addRow(key, r.GetValue())
 		}
 		if len(r.GetValue()) == 0 {
 			garbage.addRows(1, timestamp, timestamp)

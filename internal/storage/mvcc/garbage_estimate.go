@@ -18,6 +18,8 @@ const (
 	denseMergeSeconds      = 120
 	minDenseBytesPerSecond = 8 << 20
 	maxDenseBytesPerSecond = 32 << 20
+	// A garbage row counts as at least minGarbageRowWeight of a mean one, because a small value may overwrite a large one.
+	minGarbageRowWeight = 0.5
 	// maxUnusedFraction of the store may be the excised parts of files that are still in use.
 	maxUnusedFraction = 0.125
 )
@@ -76,14 +78,37 @@ func (s *Store) estimateGarbage(layout *tableLayout, plan *collectionPlan) (garb
 	return estimate, nil
 }
 
-// estimateGarbageFrom assumes that the rows of an interval have equal sizes.
+// intervalGarbage is the rows of one interval. Their bytes are counted before compression.
+type intervalGarbage struct {
+	rowCount, rowBytes float64
+	// dueRowCount rows are garbage. Of those, sizedRowCount are known to have sizedRowBytes.
+	dueRowCount, sizedRowCount, sizedRowBytes float64
+	// unusedBytes is the stored size of the excised parts of files.
+	unusedBytes float64
+}
+
+func (g *intervalGarbage) addDueRows(summary *garbageSummary, rowCount float64) {
+	share := rowCount / float64(max(summary.rowCount, summary.overwrites.rowCount, 1))
+	g.dueRowCount += rowCount
+	g.sizedRowCount += share * float64(summary.overwrites.rowCount)
+	g.sizedRowBytes += share * float64(summary.overwrites.rowBytes)
+}
+
+// getDueFraction gives a row of unknown size the mean size.
+func (g *intervalGarbage) getDueFraction() float64 {
+	rowCount := max(g.rowCount, 1)
+	fraction := g.sizedRowBytes/max(g.rowBytes, 1) + (g.dueRowCount-g.sizedRowCount)/rowCount
+	return max(fraction, minGarbageRowWeight*g.dueRowCount/rowCount)
+}
+
+// estimateGarbageFrom assumes that a table has equal parts in all its intervals.
 func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *collectionPlan, clearedBytes []float64) garbageEstimate {
 	estimate := garbageEstimate{firstTier: firstTier}
 	var horizon hlc.Timestamp
 	if plan != nil {
 		horizon = plan.horizons.History
 	}
-	intervals := make([]struct{ rowCount, garbageRowCount, garbageBytes float64 }, len(layout.intervals))
+	intervals := make([]intervalGarbage, len(layout.intervals))
 	unusedBytes := s.measureUnusedBytes(layout)
 	for _, table := range layout.tables {
 		summary, intervalCount := s.merger.summaries[table.fileName], float64(table.end-table.start)
@@ -92,9 +117,10 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *c
 		dueRowCount, unusedShare := summary.garbage.estimateDueRowCount(horizon), unusedBytes[table.fileName]/intervalCount
 		for index := table.start; index < table.end; index++ {
 			intervals[index].rowCount += share * float64(summary.rowCount)
+			intervals[index].rowBytes += share * float64(summary.rowBytes)
 			if table.tier >= firstTier {
-				intervals[index].garbageRowCount += share * dueRowCount
-				intervals[index].garbageBytes += unusedShare
+				intervals[index].addDueRows(&summary.garbage, share*dueRowCount)
+				intervals[index].unusedBytes += unusedShare
 			}
 		}
 	}
@@ -102,7 +128,7 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *c
 	for index := versions.start; index < versions.end; index++ {
 		interval := intervals[index]
 		if byteCount := layout.intervals[index].countBytes(); byteCount > 0 {
-			fraction := min(interval.garbageRowCount/max(interval.rowCount, 1)+(interval.garbageBytes+clearedBytes[index])/byteCount, 1)
+			fraction := min(interval.getDueFraction()+(interval.unusedBytes+clearedBytes[index])/byteCount, 1)
 			if estimate.byteCount += fraction * byteCount; fraction >= denseGarbageFraction {
 				estimate.denseBytes += byteCount
 			}
@@ -192,12 +218,16 @@ func (s *Store) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds, dr
 			if input := s.merger.summaries[formatFileName(table)]; input.garbage.rowCount > 0 {
 				// ApproximateSpanBytes is the size of the whole file, or of the data blocks within keys.
 				share := min(float64(table.ApproximateSpanBytes)/float64(input.fileBytes), 1)
-				inherited.addRows(1+uint64(share*float64(input.garbage.rowCount)), input.garbage.oldest, input.garbage.newest)
+				rowCount := 1 + uint64(share*float64(input.garbage.rowCount))
+				inherited.addRows(rowCount, input.garbage.oldest, input.garbage.newest)
+				inherited.overwrites.addShare(input.garbage.overwrites, float64(rowCount)/float64(input.garbage.rowCount))
 			}
 		}
 	}
 	if inherited.rowCount > 0 {
-		summary.addRows(inherited.rowCount-min(summary.rowCount+droppedCount, inherited.rowCount-1), inherited.oldest, inherited.newest)
+		rowCount := inherited.rowCount - min(summary.rowCount+droppedCount, inherited.rowCount-1)
+		summary.addRows(rowCount, inherited.oldest, inherited.newest)
+		summary.overwrites.addShare(inherited.overwrites, float64(rowCount)/float64(inherited.rowCount))
 	}
 	return nil
 }

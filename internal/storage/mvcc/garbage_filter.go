@@ -75,13 +75,14 @@ func (f *garbageFilter) hasOtherVersion(key []byte) (isFound bool, err error) {
 
 // summarizeRetainedRow follows an isGarbage that returned false. Garbage that was held
 // back is due with the next plan, so that merges do not repeat without effect.
-func (f *garbageFilter) summarizeRetainedRow(summary *garbageSummary, value []byte) {
+func (f *garbageFilter) summarizeRetainedRow(summary *garbageSummary, key, value []byte) {
 	var earliest hlc.Timestamp
 	if f.plan != nil {
 		earliest = f.plan.horizons.History + 1
 	}
 	if f.newer != 0 {
 		summary.addRows(1, max(f.newer, earliest), max(f.newer, earliest))
+		summary.overwrites.addRow(key, value)
 	}
 	if len(value) == 0 {
 		summary.addRows(1, max(f.current, earliest), max(f.current, earliest))

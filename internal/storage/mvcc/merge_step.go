@@ -213,7 +213,7 @@ func (m *mergeStep) writeRow(key, value []byte) (err error) {
 		}
 	}
 	if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
-		m.filter.summarizeRetainedRow(&m.table.garbage, value)
+		m.filter.summarizeRetainedRow(&m.table.garbage, key, value)
 	}
 	return m.table.putRow(key, value)
 }
