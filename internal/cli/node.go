@@ -60,7 +60,7 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.DurationVar(&config.SpinTime, "spin-time", 0, "how long an event loop polls after an event before it sleeps (default: only while busy, for 50µs, or 1ms on a dedicated core)")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", 0, "time between the batches of a busy coordinator (default: 250µs to 32ms, by load and fan-out)")
 	flags.Uint64Var(&config.MemoryBytes, "memory-bytes", 0, "memory from which the sizes of the caches derive (default: that of the machine or cgroup)")
-	flags.Int64Var(&config.CacheBytes, "cache-bytes", 0, "size limit of the block cache; the key filter and the version cache then add up to 3/4 as much (default: from --memory-bytes)")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", 0, "size limit of the block cache and the tables' filters together; the key filter and the version cache then add up to 3/4 as much (default: from --memory-bytes)")
 	flags.Uint64Var(&config.MemtableBytes, "memtable-bytes", 0, "size by which the write buffer is flushed (default: 1/16 of --memory-bytes, at most 128 MiB)")
 	flags.BoolVar(&config.DisablesCompression, "disable-compression", false, "write tables without compression, which needs less CPU and more disk")
 	flags.DurationVar(&config.ZoneDelay, "zone-delay", 0, "for tests: one-way delay on every link to another zone")

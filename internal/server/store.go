@@ -84,6 +84,8 @@ func (s *Server) getStoreOptions() mvcc.Options {
 		Directory:           s.dataDirectory.getStorePath(),
 		FS:                  s.config.FS,
 		CacheBytes:          memory.cacheBytes,
+		TableFilterBytes:    memory.tableFilterBytes,
+		VersionCacheBytes:   memory.versionCacheBytes,
 		KeyFilterBytes:      memory.keyFilterBytes,
 		MemtableBytes:       memory.memtableBytes,
 		DisablesCompression: s.config.DisablesCompression,

@@ -44,7 +44,7 @@ func (r *Replica) getLag() wire.ReplicaLag {
 	switch {
 	case r.hasRowGaps() || !r.isInitialized():
 		return wire.LagRows
-	case r.hasLargeBacklog() || !r.host.config.Store.HasKeyFilter():
+	case r.hasLargeBacklog() || !r.host.config.Store.HasFilters():
 		return wire.LagApply
 	default:
 		return wire.LagNone

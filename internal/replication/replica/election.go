@@ -204,7 +204,7 @@ func (r *Replica) getRankDelay() time.Duration {
 	}
 	if r.lacksRows() {
 		delay = directory.ReplicaCount * rankDelay // As a leader it could only transfer the leadership.
-	} else if !r.host.config.Store.HasKeyFilter() {
+	} else if !r.host.config.Store.HasFilters() {
 		delay = (directory.ReplicaCount - 1) * rankDelay
 	}
 	return delay + time.Duration(r.getRank())*delayPerRank
