@@ -22,6 +22,9 @@ func TestGarbageIsDenseByItsBytes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			store, session := openSessionWithoutMerges(t, Options{Directory: "store", FS: vfs.NewMem()})
 			for round, valueBytes := range []int{test.oldBytes, test.newBytes} {
+				// Equal bounds put both tables into one interval.
+				session.Insert(nil, makeVersion(1, "first"))
+				session.Insert([]byte{0xff}, makeVersion(1, "last"))
 				for index := range 200 {
 					session.Put([]byte{byte(index)}, makeVersion(hlc.Timestamp(1+round), testcheck.MakeRandomText(index, valueBytes)))
 					for liveIndex := range round * test.liveKeyCount {

@@ -106,7 +106,7 @@ func (p *Preload) Run() {
 	session := p.store.NewSession()
 	defer session.Close()
 	p.rows, p.tables = make(map[string]rowcodec.Row, len(p.keys)), p.store.tables.Load()
-	session.recording, session.isPreloading = p, true
+	session.recording = p
 	for index := 0; index < len(p.keys) && !p.isCancelled && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
 		if index%maxPrefetchedKeyCount == 0 {
 			p.store.prefetchVersions(p.keys[index+1 : min(index+maxPrefetchedKeyCount, len(p.keys))])

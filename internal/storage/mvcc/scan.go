@@ -45,9 +45,6 @@ func (s *Session) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(
 
 // ScanPiece is Scan within the bound of piece.
 func (s *Session) ScanPiece(piece *Piece, span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) (more bool)) {
-	if s.isPreloading {
-		s.store.prefetchScan(span, reverse)
-	}
 	s.iterateVersions(span, func(iterator *mergedIterator) error { return scanVersions(iterator, piece, at, reverse, visit) })
 }
 

@@ -31,9 +31,8 @@ type Session struct {
 	peekedValue []byte
 	// While isPlanning is set, a read of Pebble only sets needsTables.
 	isPlanning, needsTables bool
-	// isPreloading is set if the session runs a Preload, and so expects to wait for the disk. isPrefetched is
-	// set if the present lookup was started earlier, so that its wait says nothing about the disk.
-	isPreloading, isPrefetched bool
+	// isPrefetched is set if the present lookup was started earlier, so that its wait says nothing about the disk.
+	isPrefetched bool
 	// filterNegativeCount is added to the store's counter by Commit.
 	filterNegativeCount uint64
 	// recording receives the rows that are read from Pebble, and preload supplies them.

@@ -10,31 +10,27 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-// PrefetchBlocks asks the kernel for the blocks that a seek of key reads, and does not wait for the data block.
+// prefetchBlocks asks the kernel for the blocks that a seek of key reads, and does not wait for the data block.
 // It reports no error, because that seek meets the same one.
-func (t *Table) PrefetchBlocks(key []byte) {
-	file, err := t.getFile()
-	if err != nil {
-		return
-	}
-	handle := file.topIndex
-	for range file.indexLevelCount {
+func (f *tableFile) prefetchBlocks(key []byte) {
+	handle := f.topIndex
+	for range f.indexLevelCount {
 		var found bool
-		handle, found = file.searchIndexBlock(handle, key)
+		handle, found = f.searchIndexBlock(handle, key)
 		if !found {
 			return
 		}
-		_ = file.file.Prefetch(int64(handle.Offset), int64(handle.Length+block.TrailerLen))
+		_ = f.file.Prefetch(int64(handle.Offset), int64(handle.Length+block.TrailerLen))
 	}
 }
 
-// PrefetchRow calls PrefetchBlocks if the table may have a result for lookup.
+// PrefetchRow calls prefetchBlocks if the table may have a result for lookup.
 func (t *Table) PrefetchRow(lookup *Lookup) (mayHaveRow bool) {
 	file, err := t.selectFile(lookup)
 	if err != nil || file == nil {
 		return false
 	}
-	t.PrefetchBlocks(lookup.key)
+	file.prefetchBlocks(lookup.key)
 	return true
 }
 
