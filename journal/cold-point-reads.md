@@ -28,7 +28,7 @@ Paged indexes cost more reads at 100 GB, where whole ones had stayed in the cach
 - **The same for the runs of a scan** gave 0.89 ms instead of 1.16. It also hides the disk's latency from the monitor that keeps scans off the event loop, so the commit "Prefetch no blocks for scans" removed it.
 - **Restart** (extrapolated). The tables' filters load without handling single keys. Absent keys need few reads after 3 to 6 s at 100 GB (12 s on saturated cores), and 80 to 136 s at 1 TB. A node takes leases once they are loaded. The key filter still needs 30 to 100 s, and 280 to 410 s.
 - **Garbage in bytes** (scaled). Old balances are 25% of the rows, exactly the threshold for dense garbage. At 100 GB, write amplification fell from 5.9 to 5.1, and its garbage share from 1.6 to 0.6. It was not measured again at 1 TB.
-  A small value can overwrite a large one, so a garbage row counts as at least half of a mean row.
+  A small value can overwrite a large one, so a garbage row counts as at least 0.6 of a mean row. Those figures are for 0.5, which left a wholly overwritten store just below the threshold.
 
 ## What this says about partitioning the lower tier
 

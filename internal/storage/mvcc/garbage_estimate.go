@@ -19,7 +19,7 @@ const (
 	minDenseBytesPerSecond = 8 << 20
 	maxDenseBytesPerSecond = 32 << 20
 	// A garbage row counts as at least minGarbageRowWeight of a mean one, because a small value may overwrite a large one.
-	minGarbageRowWeight = 0.5
+	minGarbageRowWeight = 0.6
 	// maxUnusedFraction of the store may be the excised parts of files that are still in use.
 	maxUnusedFraction = 0.125
 )
