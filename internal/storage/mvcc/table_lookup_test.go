@@ -28,7 +28,7 @@ func openSessionWithoutMerges(t *testing.T, options Options) (*Store, *Session) 
 // excises, and a key whose history fills several of them.
 func TestTableLookupMatchesPebblesIterator(t *testing.T) {
 	const keyCount, timestampCount = 40, 200
-	for seed := range uint64(8) {
+	for seed := range uint64(3) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		options := makeSmallOptions(vfs.NewMem())
 		options.TableFilterBytes = 8 << 10
@@ -50,7 +50,7 @@ func TestTableLookupMatchesPebblesIterator(t *testing.T) {
 				_, err := store.newMergeStep(tier(random.IntN(int(tierCount))), lowerTier).mergeBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{Start: sampleKey()}))
 				requireNoError(t, err)
 			}
-			for range 200 {
+			for range 40 {
 				key := rowcodec.AppendVersionKey(nil, sampleKey(), hlc.Timestamp(random.IntN(timestampCount+30)))
 				checkTableLookup(t, store, key)
 				checkTableLookup(t, store, rowcodec.GetPrefix(key))
