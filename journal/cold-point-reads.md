@@ -30,6 +30,17 @@ Paged indexes cost more reads at 100 GB, where whole ones had stayed in the cach
 - **Garbage in bytes** (scaled). Old balances are 25% of the rows, exactly the threshold for dense garbage. At 100 GB, write amplification fell from 5.9 to 5.1, and its garbage share from 1.6 to 0.6. It was not measured again at 1 TB.
   A small value can overwrite a large one, so a garbage row counts as at least 0.6 of a mean row. Those figures are for 0.5, which left a wholly overwritten store just below the threshold.
 
+## The cost on small data
+
+`BenchmarkLedgerNode` with 350 to 460 MB, three runs of each build at the same time on two cores each. Cells are CPU µs per transfer, and of that on the loops.
+
+| Variant | Before | After |
+|---|---|---|
+| `default` | 43.5, 45.1, 46.2; 14.3, 14.8, 14.8 | 42.1, 46.5, 47.9; 13.9, 15.5, 16.5 |
+| `no_version_cache` | 50.4, 50.9, 53.0; 25.6, 26.3, 26.7 | 47.5, 48.7, 50.4; 21.8, 22.1, 22.9 |
+
+The first difference is within the noise. A lookup that reaches the tables is faster. The filter pages add 100 allocated bytes per transfer.
+
 ## What this says about partitioning the lower tier
 
 Point reads no longer need it. These do:
