@@ -59,9 +59,9 @@ func encodeFrame(calls []*call, frameBytes int) *byteBuffer {
 	return frame
 }
 
-// encodeHandshakePing is encodeFrame for a ping that asks for progress frames. An older node ignores that field.
-func encodeHandshakePing() []byte {
-	ping, err := (&parakvv1.RequestFrame{AcceptsProgressFrames: true}).MarshalVT()
+// encodeHandshakePing is encodeFrame for a ping that names the client and asks for progress frames.
+func encodeHandshakePing(clientName string) []byte {
+	ping, err := (&parakvv1.RequestFrame{AcceptsProgressFrames: true, ClientName: clientName}).MarshalVT()
 	if err != nil {
 		panic("encode ping: " + err.Error())
 	}

@@ -5,7 +5,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
@@ -34,6 +38,9 @@ type Config struct {
 	Endpoints []string
 	// Zone is the zone whose nodes get the requests while one of them responds.
 	Zone string
+	// Name labels this client's transactions in `parakv transaction list`. It has at most
+	// 128 bytes. The default is the file name of the program.
+	Name string
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
 	// DisableDirectStream sends requests through gRPC instead of the node's faster
@@ -53,8 +60,7 @@ type Config struct {
 	// as a whole if its context has no deadline. The default is 30 seconds.
 	TransactionTimeout time.Duration
 	// IdleTimeout is the longest pause between the calls of an interactive
-	// transaction. The default is 5 seconds. Behind a proxy, the transfer of a
-	// response can count as a pause.
+	// transaction. The default is 5 seconds.
 	IdleTimeout time.Duration
 	// SilenceTimeout is how long a node may send nothing, despite a ping, before
 	// its requests fail over. It must be well above the network round trip time.
@@ -76,11 +82,21 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	c.Name = cmp.Or(c.Name, getProgramName())
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, parakvv1.DefaultRequestTimeout)
 	c.TransactionTimeout = cmp.Or(c.TransactionTimeout, parakvv1.DefaultTransactionTimeout)
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, parakvv1.DefaultIdleTimeout)
 	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, defaultSilenceTimeout)
 	c.MaxConcurrentCalls = cmp.Or(c.MaxConcurrentCalls, defaultMaxConcurrentCalls)
+}
+
+// getProgramName returns a valid Config.Name, which is empty if the process has no arguments.
+func getProgramName() string {
+	if len(os.Args) == 0 {
+		return ""
+	}
+	name := filepath.Base(os.Args[0])
+	return strings.ToValidUTF8(name[:min(len(name), parakvv1.MaxClientNameBytes)], "")
 }
 
 func (c *Config) validate() error {
@@ -94,6 +110,9 @@ func (c *Config) validate() error {
 	}
 	if c.CommitProtocol != CommitProtocolParallel && c.CommitProtocol != CommitProtocolTwoRound {
 		return fmt.Errorf("%w: CommitProtocol=%d is not a commit protocol", ErrInvalidArgument, c.CommitProtocol)
+	}
+	if len(c.Name) > parakvv1.MaxClientNameBytes || !utf8.ValidString(c.Name) {
+		return fmt.Errorf("%w: Name=%.200q is not UTF-8 of at most %d bytes", ErrInvalidArgument, c.Name, parakvv1.MaxClientNameBytes)
 	}
 	if c.MaxConcurrentCalls < 0 {
 		return fmt.Errorf("%w: MaxConcurrentCalls=%d is negative", ErrInvalidArgument, c.MaxConcurrentCalls)

@@ -135,7 +135,7 @@ func (c *connection) openStream(ctx context.Context, config *Config, reply *para
 	for range 2 {
 		pingSentAt := time.Now()
 		reply.Reset()
-		if err := exchangePing(c.stream, reply); err != nil && isDirect {
+		if err := exchangePing(c.stream, config.Name, reply); err != nil && isDirect {
 			return cmp.Or(c.fetchRejection(ctx), err)
 		} else if err != nil {
 			return err
@@ -146,9 +146,9 @@ func (c *connection) openStream(ctx context.Context, config *Config, reply *para
 	return nil
 }
 
-func exchangePing(stream frameStream, reply *parakvv1.ResponseFrame) error {
+func exchangePing(stream frameStream, clientName string, reply *parakvv1.ResponseFrame) error {
 	// After a failed send, the receive returns the status of the stream.
-	_ = stream.sendFrame(encodeHandshakePing())
+	_ = stream.sendFrame(encodeHandshakePing(clientName))
 	return stream.receiveFrame(reply)
 }
 
@@ -159,7 +159,7 @@ func (c *connection) fetchRejection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return exchangePing(stream, &parakvv1.ResponseFrame{})
+	return exchangePing(stream, "", &parakvv1.ResponseFrame{})
 }
 
 func (c *connection) fetchCluster(ctx context.Context) (*parakvv1.GetClusterResponse, error) {

@@ -34,6 +34,8 @@ var (
 	// permit the call, or that the client and the nodes do not accept each other's
 	// TLS settings. It is not retried.
 	ErrPermissionDenied = errors.New("permission denied")
+	// ErrCanceled means that an operator ran `parakv transaction cancel`. It is not retried.
+	ErrCanceled = errors.New("canceled")
 	// ErrClosed means that DB.Close was called.
 	ErrClosed = errors.New("client is closed")
 )
@@ -178,6 +180,8 @@ func convertError(failure *parakvv1.Error) error {
 		sentinel = ErrDiskFull
 	case parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
 		sentinel = ErrPermissionDenied
+	case parakvv1.ErrorReason_ERROR_REASON_CANCELED:
+		sentinel = ErrCanceled
 	default:
 		// AMBIGUOUS, or a reason of a newer node. Neither proves a failure.
 		return &missingResponseError{fmt.Errorf("reason=%v: %s", failure.Reason, failure.Message)}

@@ -58,6 +58,24 @@ groups:
         annotations:
           summary: "A lock on {{ $labels.instance }} is {{ $value | humanizeDuration }} old."
 
+      - alert: ParakvCommitsStalled
+        expr: sum(parakv_stalled_commits{job="parakv"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} commits have had no response for over a second."
+
+      - alert: ParakvTransactionsFailing
+        # Duplicates and declines are answers. This also covers clients whose timeout is too short for a stall to show.
+        expr: |
+          sum(rate(parakv_events_total{job="parakv", event="transaction_aborted"}[2m]))
+            - sum(rate(parakv_events_total{job="parakv", event="condition_failed"}[2m]))
+            > 1 + sum(rate(parakv_events_total{job="parakv", event="transaction_committed"}[2m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: More transactions abort than commit.
+
       - alert: ParakvCommitLatencyHigh
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(parakv_commit_stage_seconds_bucket{job="parakv", stage="commit"}[5m])))

@@ -14,6 +14,10 @@ tests:
       - {series: 'parakv_free_disk_bytes{job="parakv", instance="a"}', values: 1000000-1x60}
       - {series: 'parakv_system_group_lease{job="parakv", instance="a"}', values: 1x60}
       - {series: 'parakv_oldest_lock_age_seconds{job="parakv", instance="a"}', values: 0.03x60}
+      - {series: 'parakv_stalled_commits{job="parakv", instance="a"}', values: 0x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_committed"}', values: 0+600x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_aborted"}', values: 0+6000x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="condition_failed"}', values: 0+5900x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="request_shed"}', values: 7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_ambiguous"}', values: 7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 7x60}
@@ -45,6 +49,10 @@ tests:
       - {series: 'parakv_free_disk_bytes{job="parakv", instance="a"}', values: 1000000-1000x60}
       - {series: 'parakv_system_group_lease{job="parakv", instance="a"}', values: 0x60}
       - {series: 'parakv_oldest_lock_age_seconds{job="parakv", instance="a"}', values: 0+60x60}
+      - {series: 'parakv_stalled_commits{job="parakv", instance="a"}', values: 3x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_committed"}', values: 0+600x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_aborted"}', values: 0+6000x60}
+      - {series: 'parakv_events_total{job="parakv", instance="a", event="condition_failed"}', values: 0+60x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="request_shed"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="transaction_ambiguous"}', values: 0+7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 0+7x60}
@@ -75,6 +83,8 @@ tests:
           - {labels: '{alertname="ParakvDiskFull"}', value: 1}
           - {labels: '{alertname="ParakvDiskFilling"}', value: 1}
           - {labels: '{alertname="ParakvLockStuck"}', value: 1}
+          - {labels: '{alertname="ParakvCommitsStalled"}', value: 1}
+          - {labels: '{alertname="ParakvTransactionsFailing"}', value: 1}
           - {labels: '{alertname="ParakvCommitLatencyHigh"}', value: 1}
           - {labels: '{alertname="ParakvLogSyncSlow"}', value: 1}
           - {labels: '{alertname="ParakvOverloaded"}', value: 1}

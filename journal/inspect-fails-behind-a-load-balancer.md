@@ -15,4 +15,4 @@
 
 **Cost.** If no node can read the record, the command fails later: by up to 3 s per endpoint, and 5 s more.
 
-**Still open.** Only their node knows locks and waits, and a load balancer reaches no chosen node. The output names all nodes as unreachable. The same test expects that failure.
+**Replaced.** This fix could list no locks, because a load balancer reaches no chosen node. [Relayed calls](status-fails-behind-a-load-balancer.md) replaced it and its two tests.

@@ -15,3 +15,17 @@ machinery: pings beneath gRPC, deferred locks, retries recognized by record key,
 | Delete the scanner of HTTP/2 frames too | Not done: it writes nothing, and is the only bound on the bytes that gRPC has not decoded |
 
 **Cost.** A paused client on generated stubs that waits on N connections can still hold a key for N limits in turn.
+
+**Measured.** On three processes, a transfer behind a live client's open lock on the fee account took 828 ms, where every transfer had failed. A paused client's
+large transactions refused others for 17 ms, instead of 28 s.
+
+**Tests that changed.** Two hazard scripts held a lock for 1 to 2.5 s in a first attempt. Their holders are now retries with the highest limit.
+
+## What an operator sees
+
+`status` said healthy during that outage, because it looked only at leases and replication. A commit without a response after 1 s now counts as stalled. That is above
+a failover and a first blocking limit, so neither makes the cluster unhealthy. Counting commits that expire was rejected: one client with a timeout of 2 ms would do so.
+An alert on the ratio of aborts covers short timeouts instead.
+
+`transaction cancel` needed a new error reason. Each existing definite reason is either retried, which brings the job back at once, or blames the request.
+The client's name travels once per stream, so a transfer carries no additional byte.

@@ -6,8 +6,18 @@
 
 **Cause.** It lists the groups through a node that answered at its registered address, and there was none.
 
-**Fix.** It prints the nodes as unreachable, and says that the state of the ranges is unknown. It cannot say more, because a load balancer reaches no chosen node. `node abandon` needs each node's answer, and keeps its error. `inspect` was [fixed in part](inspect-fails-behind-a-load-balancer.md) later.
+**First fix.** It printed the nodes as unreachable, and said that the state of the ranges is unknown, because a load balancer reaches no chosen node.
+That remains for an endpoint that cannot relay. `inspect` was [fixed in part](inspect-fails-behind-a-load-balancer.md) later.
 
-**Test.** `TestEndpointThatIsTheOnlyRouteGetsAReportWithoutGroups` fails without the fix.
+**Second fix.** If no member answers at its registered address, the command names that address in gRPC metadata, and the endpoint's node repeats the call there.
+One interceptor on each side serves `status`, `inspect` and `transaction`, and the special case of `inspect` is gone. `node abandon` needs each node's own answer, and keeps its error.
 
-**Cost.** None.
+| Option, none of them built | Why not |
+|---|---|
+| A node builds the whole report, as for its status page | Each command needs an RPC of its own, and the JSON becomes an API |
+| Always relay | One node's partition would make healthy nodes look down |
+| Relay for each node that fails | A paused node would cost two timeouts |
+
+**Test.** `TestReportsReachEveryNodeThroughALoadBalancerAlone`.
+
+**Cost.** One more round trip if the endpoint is not a registered address, or 2 s once if packets to the members are dropped.

@@ -24,20 +24,25 @@ func newOutcomeCommand() *cobra.Command {
 			return err
 		}
 		return reportOutcome(command, flags, func(ctx context.Context, db *client.DB) (outcomeRecord, error) {
-			result, err := db.GetOutcome(ctx, id)
-			if err != nil {
-				return outcomeRecord{}, err
-			}
-			record := outcomeRecord{Outcome: result.Outcome.String(), CommitTimestamp: result.CommitTimestamp}
-			switch result.Outcome {
-			case client.OutcomeCommitted:
-				return record, nil
-			case client.OutcomeAborted:
-				return record, exitError{errors.New("the transaction did not commit and never will"), exitAborted}
-			default:
-				return record, exitError{errors.New("the transaction is older than the outcome retention period and may have committed"), exitAmbiguous}
-			}
+			return queryOutcome(ctx, db, id, nil, exitError{errors.New("the transaction did not commit and never will"), exitAborted})
 		})
 	}
 	return command
+}
+
+// queryOutcome returns the final outcome, with committedErr or abortedErr for those two.
+func queryOutcome(ctx context.Context, db *client.DB, id client.TransactionID, committedErr, abortedErr error) (outcomeRecord, error) {
+	result, err := db.GetOutcome(ctx, id)
+	if err != nil {
+		return outcomeRecord{}, err
+	}
+	record := outcomeRecord{Outcome: result.Outcome.String(), CommitTimestamp: result.CommitTimestamp}
+	switch result.Outcome {
+	case client.OutcomeCommitted:
+		return record, committedErr
+	case client.OutcomeAborted:
+		return record, abortedErr
+	default:
+		return record, exitError{errors.New("the transaction is older than the outcome retention period and may have committed"), exitAmbiguous}
+	}
 }

@@ -7,26 +7,19 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 )
 
 // listSlowTransactions runs `transaction list --slow`.
-func listSlowTransactions(command *cobra.Command, flags *reportFlags, limit int, maxAge time.Duration) error {
-	pool, err := newAdminPool(command)
-	if err != nil {
-		return err
-	}
-	defer pool.Close()
-	pool.SelectBackend(command.Context(), flags.endpoints)
+func listSlowTransactions(command *cobra.Command, pool *adminclient.Pool, flags *reportFlags, limit int, maxAge time.Duration) error {
 	list, err := clusterstatus.ListSlowTransactions(command.Context(), pool, flags.endpoints, limit, maxAge)
 	if err != nil {
 		return err
 	}
 	return flags.printReport(command.OutOrStdout(), list, func(table io.Writer) {
 		fmt.Fprintf(table, "Slowest transactions of the last %v: %d\n", maxAge, len(list.Transactions))
-		if len(list.UnreachableNodeIDs) > 0 {
-			fmt.Fprintf(table, "Unreachable nodes: %s\n", clusterstatus.FormatNodeIDs(list.UnreachableNodeIDs))
-		}
+		printUnreachableNodes(table, list.UnreachableNodeIDs)
 		const header = "DURATION\tAGE\tOUTCOME\tNODE\tCLIENT\tSLOWEST GROUP\tSTAGES (ms)\tTRANSACTION ID"
 		printRows(table, header, list.Transactions, func(t clusterstatus.SlowTransaction) string {
 			return fmt.Sprintf("%.1f ms\t%s\t%s\t%d\t%s\t%s\t%s\t%s",

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/lemonfield-pay/parakv/internal/network/wire"
+import (
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
+)
 
 // forwardIfForeign reports whether submission was passed to the node of its transaction ID.
 // The steps of a multiplexed stream stay here, because a lost response would reorder the others.
@@ -15,6 +18,8 @@ func (s *shard) forwardIfForeign(submission *Submission) bool {
 func (s *shard) submitForwarded(envelope *wire.Envelope) {
 	request, caller := s.forwarder.AcceptRequest(envelope)
 	if request != nil {
-		s.node.SubmitAll([]*Submission{{Request: request, RequestBytes: request.SizeVT(), Caller: caller, isForwarded: true}}, AnyLoop)
+		forwarded := envelope.Body.(*wire.ForwardedRequest)
+		client := coordinator.NewClient(forwarded.ClientName, forwarded.ClientAddress)
+		s.node.SubmitAll([]*Submission{{Request: request, RequestBytes: request.SizeVT(), Client: client, Caller: caller, isForwarded: true}}, AnyLoop)
 	}
 }

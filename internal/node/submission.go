@@ -20,7 +20,8 @@ type Submission struct {
 	// Rejection, if set, fails the request and aborts its transaction. The request is
 	// ambiguous instead if that transaction may have committed.
 	Rejection *parakvv1.Error
-	// Connection is the one on which Request arrived, or nil.
+	// Client sent Request on Connection. Either may be nil.
+	Client     *coordinator.Client
 	Connection *coordinator.Connection
 	// Caller may get its response within SubmitAll.
 	Caller coordinator.Caller
@@ -143,8 +144,10 @@ func (s *Submission) AdmitRows(responseBytes int) *parakvv1.Error {
 	return coordinator.AdmitRows(s.Caller, responseBytes)
 }
 
-// GetConnection implements coordinator.ConnectedCaller.
-func (s *Submission) GetConnection() *coordinator.Connection { return s.Connection }
+// GetOrigin implements coordinator.ConnectedCaller.
+func (s *Submission) GetOrigin() (*coordinator.Client, *coordinator.Connection) {
+	return s.Client, s.Connection
+}
 
 // Release implements coordinator.Caller. Only the node calls it.
 func (s *Submission) Release() { s.Caller.Release() }

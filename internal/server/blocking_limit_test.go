@@ -14,6 +14,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
@@ -116,6 +117,14 @@ func setMaxBlockingTime(t *testing.T, endpoint string, limit time.Duration) {
 	changes := &parakvv1.ClusterSettings{MaxBlockingTimeMicroseconds: new(uint64(limit.Microseconds()))}
 	requireNoError(t, getError(pool.NewPlacement([]string{endpoint}).SetClusterSettings(t.Context(), changes)))
 	requireNoError(t, getError(parakvv1.NewClusterClient(connectNode(t, endpoint).connection).GetSettings(t.Context(), &parakvv1.GetSettingsRequest{})))
+}
+
+// makeUnlimitedBegin raises the cluster's setting, and begins a retry that has reached it. No limit then ends that transaction within a test.
+func makeUnlimitedBegin(t *testing.T, endpoint string) *parakvv1.BeginTransaction {
+	setMaxBlockingTime(t, endpoint, parakvv1.MaxTimeout)
+	begin := makeLongBegin()
+	begin.Options = &parakvv1.TransactionOptions{Priority: uint64(hlc.MakeTimestamp(1, hlc.MaxNodeID))}
+	return begin
 }
 
 func TestGoClientRetriesABlockingTransactionUpToTheSetting(t *testing.T) {

@@ -50,6 +50,11 @@ func (s *monitoringService) SampleNode(ctx context.Context, request *parakvv1.Sa
 		response.ActiveClusterVersion, response.MaxClusterVersion = uint32(versions.Min), uint32(versions.Max)
 		response.IsRestoring = layout.Maintenance.RestoreID != 0
 		response.PlacementState = placement.ConvertNodeState(layout.FindNode(d.node.GetID()).State)
+		transactions, err := d.listTransactions(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		response.StalledCommitCount = transactions.StalledCommitCount
 		if err := d.addLeasesAndLocks(ctx, response); err != nil {
 			return nil, err
 		}

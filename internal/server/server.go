@@ -142,9 +142,9 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	s.frontend = &frontend.Frontend{Draining: ctx, GetBackend: s.getBackend, Logger: s.config.Logger, Metrics: s.metrics}
-	grpcServer := s.newGRPCServer()
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
 	defer statusPool.Close()
+	grpcServer := s.newGRPCServer(statusPool)
 	connections := listener.NewConnectionTable(s.config.MaxConnectionCount, s.config.Logger)
 	httpAccess := listener.HTTPAccess{Credentials: s.credentials, RequiresTLS: s.config.HTTPTLS, IsInsecure: s.config.Insecure}
 	httpListener, httpHandler := httpAccess.ProtectHTTP(connections.Track(s.httpListener), listener.AdmitHTTPRequests(s.newHTTPHandler(statusPool)))

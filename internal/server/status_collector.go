@@ -28,6 +28,7 @@ type gaugeSource struct {
 	oldestLockAge time.Duration
 	admission     node.AdmissionState
 	readiness     node.Readiness
+	transactions  *parakvv1.ListTransactionsResponse
 }
 
 type gauge struct {
@@ -60,6 +61,7 @@ var gauges = []gauge{
 	defineGauge("parakv_staging_records", "STAGING transaction records in the leased groups.", gaugeSource.GetStagingRecordCount),
 	defineGauge("parakv_admission_window", "Requests that this node lets run at a time.", func(s gaugeSource) int { return s.admission.Window }),
 	defineGauge("parakv_admission_queue_length", "Requests that wait for that window.", func(s gaugeSource) int { return s.admission.QueueLength }),
+	defineGauge("parakv_stalled_commits", "Commits that this node coordinates and has not answered for over a second.", func(s gaugeSource) uint32 { return s.transactions.StalledCommitCount }),
 	defineGauge("parakv_oldest_lock_age_seconds", "Age of the oldest lock in the leased groups, or 0.", func(s gaugeSource) float64 { return s.oldestLockAge.Seconds() }),
 }
 
@@ -108,6 +110,10 @@ func (c statusCollector) readSource(d *driver) (source gaugeSource, err error) {
 		return source, err
 	}
 	if source.readiness, err = frontend.WaitForCallback(ctx, d.backend, d.node.CollectReadiness); err != nil {
+		return source, err
+	}
+	source.transactions, err = d.listTransactions(ctx, 0)
+	if err != nil {
 		return source, err
 	}
 	source.rangeCount, source.admission = len(d.node.GetDirectory().Ranges), d.node.GetAdmissionState()

@@ -10,7 +10,6 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
 // runOnBothStreams runs test on a Multiplex stream and on a direct stream of the shared node.
@@ -22,10 +21,7 @@ func runOnBothStreams(t *testing.T, test func(t *testing.T, stream parakvv1.KeyV
 func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 	cluster := startDedicatedCluster(t)
 	node := connectNode(t, cluster.Endpoints[0])
-	// The holder is a retry with the highest blocking limit, so only its commit frees the lock, however slow the machine is.
-	setMaxBlockingTime(t, cluster.Endpoints[0], parakvv1.MaxTimeout)
-	begin := makeLongBegin()
-	begin.Options = &parakvv1.TransactionOptions{Priority: uint64(hlc.MakeTimestamp(1, hlc.MaxNodeID))}
+	begin := makeUnlimitedBegin(t, cluster.Endpoints[0])
 	for name, stream := range map[string]parakvv1.KeyValue_MultiplexClient{"Multiplex": node.openMultiplex(t.Context()), "direct": openDirectStream(t, cluster.Endpoints[0])} {
 		key := newKeyFactory()
 		waitForLocks(t, cluster, false)

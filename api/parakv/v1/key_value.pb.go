@@ -213,6 +213,8 @@ const (
 	// The majority of a written range needs a replica with a nearly full disk. Reads work,
 	// and so do deletes unless they would reach a critical disk (docs/storage.md#full-disks).
 	ErrorReason_ERROR_REASON_DISK_FULL ErrorReason = 10
+	// An operator canceled the transaction. Do not retry it automatically.
+	ErrorReason_ERROR_REASON_CANCELED ErrorReason = 11
 )
 
 // Enum value maps for ErrorReason.
@@ -229,6 +231,7 @@ var (
 		8:  "ERROR_REASON_AMBIGUOUS",
 		9:  "ERROR_REASON_PERMISSION_DENIED",
 		10: "ERROR_REASON_DISK_FULL",
+		11: "ERROR_REASON_CANCELED",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":       0,
@@ -242,6 +245,7 @@ var (
 		"ERROR_REASON_AMBIGUOUS":         8,
 		"ERROR_REASON_PERMISSION_DENIED": 9,
 		"ERROR_REASON_DISK_FULL":         10,
+		"ERROR_REASON_CANCELED":          11,
 	}
 )
 
@@ -2355,8 +2359,10 @@ type RequestFrame struct {
 	// From this frame on, the node also sends a frame every 50 ms while the bytes of
 	// a large frame keep arriving. A ping would wait behind those bytes.
 	AcceptsProgressFrames bool `protobuf:"varint,2,opt,name=accepts_progress_frames,json=acceptsProgressFrames,proto3" json:"accepts_progress_frames,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Labels the stream's transactions for operators, from this frame on. It is cut to 128 bytes.
+	ClientName    string `protobuf:"bytes,3,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestFrame) Reset() {
@@ -2401,6 +2407,13 @@ func (x *RequestFrame) GetAcceptsProgressFrames() bool {
 		return x.AcceptsProgressFrames
 	}
 	return false
+}
+
+func (x *RequestFrame) GetClientName() string {
+	if x != nil {
+		return x.ClientName
+	}
+	return ""
 }
 
 type ResponseFrame struct {
@@ -2960,10 +2973,12 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\vget_outcome\x18\a \x01(\v2\x1d.parakv.v1.GetOutcomeResponseH\x00R\n" +
 	"getOutcome\x128\n" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
-	"\x04body\"v\n" +
+	"\x04body\"\x97\x01\n" +
 	"\fRequestFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\x126\n" +
-	"\x17accepts_progress_frames\x18\x02 \x01(\bR\x15acceptsProgressFrames\"\xba\x03\n" +
+	"\x17accepts_progress_frames\x18\x02 \x01(\bR\x15acceptsProgressFrames\x12\x1f\n" +
+	"\vclient_name\x18\x03 \x01(\tR\n" +
+	"clientName\"\xba\x03\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
@@ -3018,7 +3033,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_EXPIRED\x10\x03*\xe6\x02\n" +
+	"\x0fOUTCOME_EXPIRED\x10\x03*\x81\x03\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ERROR_REASON_CONFLICT\x10\x01\x12!\n" +
@@ -3031,7 +3046,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x16ERROR_REASON_AMBIGUOUS\x10\b\x12\"\n" +
 	"\x1eERROR_REASON_PERMISSION_DENIED\x10\t\x12\x1a\n" +
 	"\x16ERROR_REASON_DISK_FULL\x10\n" +
-	"*\x8a\x02\n" +
+	"\x12\x19\n" +
+	"\x15ERROR_REASON_CANCELED\x10\v*\x8a\x02\n" +
 	"\x10ConditionFailure\x12!\n" +
 	"\x1dCONDITION_FAILURE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCONDITION_FAILURE_KEY_EXISTS\x10\x01\x12 \n" +

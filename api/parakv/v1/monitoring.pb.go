@@ -278,6 +278,8 @@ type SampleNodeResponse struct {
 	// The cluster version of the cached directory, and the highest of the binary.
 	ActiveClusterVersion uint32 `protobuf:"varint,40,opt,name=active_cluster_version,json=activeClusterVersion,proto3" json:"active_cluster_version,omitempty"`
 	MaxClusterVersion    uint32 `protobuf:"varint,41,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// As in ListTransactionsResponse.
+	StalledCommitCount uint32 `protobuf:"varint,50,opt,name=stalled_commit_count,json=stalledCommitCount,proto3" json:"stalled_commit_count,omitempty"`
 	// These fields describe the window.
 	WindowEventCounts  map[string]uint64 `protobuf:"bytes,6,rep,name=window_event_counts,json=windowEventCounts,proto3" json:"window_event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CommitLatencies    []*LatencyBucket  `protobuf:"bytes,7,rep,name=commit_latencies,json=commitLatencies,proto3" json:"commit_latencies,omitempty"`
@@ -467,6 +469,13 @@ func (x *SampleNodeResponse) GetActiveClusterVersion() uint32 {
 func (x *SampleNodeResponse) GetMaxClusterVersion() uint32 {
 	if x != nil {
 		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *SampleNodeResponse) GetStalledCommitCount() uint32 {
+	if x != nil {
+		return x.StalledCommitCount
 	}
 	return 0
 }
@@ -1410,7 +1419,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xdb\v\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x8d\f\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -1437,7 +1446,8 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"isIsolated\x124\n" +
 	"\x16is_awaiting_acceptance\x18\x1f \x01(\bR\x14isAwaitingAcceptance\x124\n" +
 	"\x16active_cluster_version\x18( \x01(\rR\x14activeClusterVersion\x12.\n" +
-	"\x13max_cluster_version\x18) \x01(\rR\x11maxClusterVersion\x12d\n" +
+	"\x13max_cluster_version\x18) \x01(\rR\x11maxClusterVersion\x120\n" +
+	"\x14stalled_commit_count\x182 \x01(\rR\x12stalledCommitCount\x12d\n" +
 	"\x13window_event_counts\x18\x06 \x03(\v24.parakv.v1.SampleNodeResponse.WindowEventCountsEntryR\x11windowEventCounts\x12C\n" +
 	"\x10commit_latencies\x18\a \x03(\v2\x18.parakv.v1.LatencyBucketR\x0fcommitLatencies\x12I\n" +
 	"\x13consensus_latencies\x18\b \x03(\v2\x18.parakv.v1.LatencyBucketR\x12consensusLatencies\x12,\n" +

@@ -89,6 +89,13 @@ func (m *SampleNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalledCommitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledCommitCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
 		i--
@@ -1414,6 +1421,9 @@ func (m *SampleNodeResponse) SizeVT() (n int) {
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
+	if m.StalledCommitCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledCommitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2950,6 +2960,25 @@ func (m *SampleNodeResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledCommitCount", wireType)
+			}
+			m.StalledCommitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledCommitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6157,6 +6186,25 @@ func (m *SampleNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledCommitCount", wireType)
+			}
+			m.StalledCommitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledCommitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -46,6 +46,8 @@ type Pool struct {
 	resolver *net.Resolver
 	// clusterID is zero until BindCluster.
 	clusterID atomic.Uint64
+	// relay is nil until DescribeMembers finds that the members are unreachable.
+	relay atomic.Pointer[relayRoute]
 
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
@@ -112,7 +114,7 @@ func (p *Pool) createConnection(address string, addressIndex int) (*grpc.ClientC
 		return tcpdial.DialFromIndex(ctx, &net.Dialer{Resolver: p.resolver}, address, addressIndex)
 	}))
 	connection, err := grpc.NewClient(tcpdial.FormatGRPCTarget(address),
-		append(options, grpc.WithChainUnaryInterceptor(p.attachClusterID),
+		append(options, grpc.WithChainUnaryInterceptor(p.makeRelayInterceptor(address), p.attachClusterID),
 			grpc.WithConnectParams(connectParameters), grpc.WithKeepaliveParams(keepaliveParameters), grpc.WithNoProxy())...)
 	if err != nil {
 		return nil, fmt.Errorf("address=%q: %w", address, err)

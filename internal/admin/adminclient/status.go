@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -49,21 +50,27 @@ func (p *Pool) CheckHealth(ctx context.Context, addresses []string) error {
 
 // DescribeCluster returns the first successful response to GetCluster, and binds the pool to that cluster.
 func (p *Pool) DescribeCluster(ctx context.Context, addresses []string) (*parakvv1.GetClusterResponse, error) {
+	cluster, _, err := p.describeFirst(ctx, addresses)
+	return cluster, err
+}
+
+// describeFirst is DescribeCluster, and also returns the address that responded.
+func (p *Pool) describeFirst(ctx context.Context, addresses []string) (cluster *parakvv1.GetClusterResponse, address string, err error) {
 	ctx, cancel := p.StartTimeout(ctx, callTimeout, addresses...)
 	defer cancel()
-	responses := make(chan *parakvv1.GetClusterResponse, len(addresses))
-	failures := p.CallEach(addresses, func(_ int, connection *grpc.ClientConn) error {
+	var recordFirst sync.Once
+	failures := p.CallEach(addresses, func(index int, connection *grpc.ClientConn) error {
 		response, err := p.fetchCluster(ctx, connection)
 		if err == nil {
-			responses <- response
+			recordFirst.Do(func() { cluster, address = response, addresses[index] })
 			cancel()
 		}
 		return err
 	})
-	if len(responses) == 0 {
-		return nil, errors.Join(append([]error{fmt.Errorf("none of %d nodes described the cluster", len(addresses))}, failures...)...)
+	if cluster == nil {
+		return nil, "", errors.Join(append([]error{fmt.Errorf("none of %d nodes described the cluster", len(addresses))}, failures...)...)
 	}
-	return <-responses, nil
+	return cluster, address, nil
 }
 
 // MeasureConsensus returns the median time from a leader's proposal to its

@@ -34,16 +34,16 @@ type nodeSample struct {
 // cluster, it reports the endpoints themselves. It fails if no endpoint or
 // no node responds, or if window is out of range.
 func Collect(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
-	report, err := collectReport(ctx, pool, endpoints, window)
+	report, err := collectReport(ctx, pool, endpoints, window, pool.DescribeCluster)
 	if err != nil {
 		return nil, err
 	}
 	return report, nil
 }
 
-// CollectForDisplay is Collect, but returns a report without groups if only an endpoint responds, such as a load balancer.
+// CollectForDisplay is Collect, but also reaches the nodes through a load balancer. If only an endpoint responds, it returns a report without groups.
 func CollectForDisplay(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
-	report, err := collectReport(ctx, pool, endpoints, window)
+	report, err := collectReport(ctx, pool, endpoints, window, pool.DescribeMembers)
 	if errors.Is(err, errNodesUnreachable) {
 		report.Problems = append(report.Problems, err.Error()+", so the state of the ranges is unknown")
 		return report, nil
@@ -52,11 +52,13 @@ func CollectForDisplay(ctx context.Context, pool *adminclient.Pool, endpoints []
 }
 
 // collectReport returns the nodes' part of the report with errNodesUnreachable.
-func collectReport(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration) (*Report, error) {
+func collectReport(ctx context.Context, pool *adminclient.Pool, endpoints []string, window time.Duration,
+	describeCluster func(context.Context, []string) (*parakvv1.GetClusterResponse, error),
+) (*Report, error) {
 	if window < 0 || window > MaxWindow {
 		return nil, fmt.Errorf("window=%v must be between 0 and %v", window, MaxWindow)
 	}
-	cluster, describeErr := pool.DescribeCluster(ctx, endpoints)
+	cluster, describeErr := describeCluster(ctx, endpoints)
 	members := cluster.GetNodes()
 	if describeErr != nil {
 		for _, endpoint := range endpoints {
@@ -135,20 +137,12 @@ func (s nodeSample) isFromMember(clusterID uint64) bool {
 	return status.GetInitialized() && status.ClusterId == clusterID && status.NodeId == s.member.NodeId
 }
 
-func listAddresses(members []*parakvv1.NodeAddress) []string {
-	addresses := make([]string, len(members))
-	for index, member := range members {
-		addresses[index] = member.Address
-	}
-	return addresses
-}
-
 func sampleNodes(ctx context.Context, pool *adminclient.Pool, members []*parakvv1.NodeAddress, window time.Duration) []nodeSample {
-	ctx, cancel := pool.StartTimeout(ctx, window+callTimeout, listAddresses(members)...)
+	ctx, cancel := pool.StartTimeout(ctx, window+callTimeout, adminclient.ListAddresses(members)...)
 	defer cancel()
 	samples := make([]nodeSample, len(members))
 	request := &parakvv1.SampleNodeRequest{WindowMicroseconds: uint64(window.Microseconds())}
-	for index, err := range pool.CallEach(listAddresses(members), func(index int, connection *grpc.ClientConn) (err error) {
+	for index, err := range pool.CallEach(adminclient.ListAddresses(members), func(index int, connection *grpc.ClientConn) (err error) {
 		samples[index].response, err = parakvv1.NewMonitoringClient(connection).SampleNode(ctx, request, allowLargeResponse)
 		return err
 	}) {

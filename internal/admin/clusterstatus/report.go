@@ -38,6 +38,8 @@ type Report struct {
 	UnleasedRangeCount        uint32 `json:"unleased_range_count"`
 	UnderReplicatedRangeCount uint32 `json:"under_replicated_range_count"`
 	LeaseCounts
+	// StalledCommitCount counts the commits that have had no response for over a second.
+	StalledCommitCount uint32 `json:"stalled_commit_count"`
 	// DegradedGroups has the first of DegradedGroupCount groups, unavailable ones first.
 	DegradedGroupCount int     `json:"degraded_group_count"`
 	DegradedGroups     []Group `json:"degraded_groups"`

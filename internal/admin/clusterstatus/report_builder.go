@@ -124,6 +124,7 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	status := response.Status
 	b.addStatus(status)
 	b.upNodeIDs[status.NodeId] = true
+	b.StalledCommitCount += response.StalledCommitCount
 	b.isRestoring = b.isRestoring || response.IsRestoring
 	if response.IsAwaitingAcceptance {
 		b.unacceptedNodeIDs = append(b.unacceptedNodeIDs, status.NodeId)
@@ -260,6 +261,10 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	}
 	if len(b.stalledNodeIDs) > 0 {
 		b.Problems = append(b.Problems, "disk reads or replication are stalled on node "+FormatNodeIDs(b.stalledNodeIDs))
+	}
+	if b.StalledCommitCount > 0 {
+		b.Problems = append(b.Problems, fmt.Sprintf("%d commits stalled for over a second", b.StalledCommitCount))
+		b.Actions = append(b.Actions, "'parakv transaction list' shows the stalled commits, and 'parakv inspect' what one waits for")
 	}
 	b.addVerificationProblems()
 	addProblem(b.corruptNodeCount, b.NodeCount, "nodes with a corrupt store, waiting for replacement")

@@ -26,15 +26,14 @@ type SlowTransactions struct {
 
 // SlowTransaction is a parakvv1.SlowTransaction and its coordinator.
 type SlowTransaction struct {
-	TransactionID     string       `json:"transaction_id"`
-	CoordinatorNodeID uint32       `json:"coordinator_node_id"`
-	ClientName        string       `json:"client_name,omitempty"`
-	ClientAddress     string       `json:"client_address,omitempty"`
-	Outcome           string       `json:"outcome"`
-	Age               Milliseconds `json:"age_ms"`
-	DurationMS        float64      `json:"duration_ms"`
-	SlowestGroupID    uint32       `json:"slowest_group_id,omitempty"`
-	SlowestNodeID     uint32       `json:"slowest_node_id,omitempty"`
+	TransactionID     string `json:"transaction_id"`
+	CoordinatorNodeID uint32 `json:"coordinator_node_id"`
+	Client
+	Outcome        string       `json:"outcome"`
+	Age            Milliseconds `json:"age_ms"`
+	DurationMS     float64      `json:"duration_ms"`
+	SlowestGroupID uint32       `json:"slowest_group_id,omitempty"`
+	SlowestNodeID  uint32       `json:"slowest_node_id,omitempty"`
 	// Stages are ordered from the longest, and add up to DurationMS.
 	Stages []StageDuration `json:"stages"`
 }
@@ -47,34 +46,25 @@ type StageDuration struct {
 
 // ListSlowTransactions returns the limit slowest transactions that any node has coordinated within maxAge.
 func ListSlowTransactions(ctx context.Context, pool *adminclient.Pool, endpoints []string, limit int, maxAge time.Duration) (*SlowTransactions, error) {
-	if limit < 1 || limit > tracing.MaxListedCount {
-		return nil, fmt.Errorf("limit=%d must be between 1 and %d", limit, tracing.MaxListedCount)
+	if err := checkListLimit(limit); err != nil {
+		return nil, err
 	}
 	if maxAge < time.Millisecond || maxAge > tracing.Retention {
 		return nil, fmt.Errorf("max-age=%v must be between 1ms and %v", maxAge, tracing.Retention)
 	}
-	cluster, err := pool.DescribeCluster(ctx, endpoints)
+	request := &parakvv1.ListSlowTransactionsRequest{Limit: uint32(limit), MaxAgeMicroseconds: uint64(maxAge.Microseconds())}
+	list := &SlowTransactions{Transactions: []SlowTransaction{}}
+	fetchList := func(ctx context.Context, connection *grpc.ClientConn) (*parakvv1.ListSlowTransactionsResponse, error) {
+		return parakvv1.NewTracingClient(connection).ListSlowTransactions(ctx, request)
+	}
+	var err error
+	list.UnreachableNodeIDs, err = callMembers(ctx, pool, endpoints, fetchList, func(nodeID uint32, response *parakvv1.ListSlowTransactionsResponse) {
+		for _, message := range response.Transactions {
+			list.Transactions = append(list.Transactions, convertSlowTransaction(nodeID, message))
+		}
+	})
 	if err != nil {
 		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request := &parakvv1.ListSlowTransactionsRequest{Limit: uint32(limit), MaxAgeMicroseconds: uint64(maxAge.Microseconds())}
-	responses := make([]*parakvv1.ListSlowTransactionsResponse, len(cluster.Nodes))
-	list := &SlowTransactions{Transactions: []SlowTransaction{}, UnreachableNodeIDs: []uint32{}}
-	for index, err := range pool.CallEach(listAddresses(cluster.Nodes), func(index int, connection *grpc.ClientConn) (err error) {
-		responses[index], err = parakvv1.NewTracingClient(connection).ListSlowTransactions(ctx, request)
-		return err
-	}) {
-		if err != nil {
-			list.UnreachableNodeIDs = append(list.UnreachableNodeIDs, cluster.Nodes[index].NodeId)
-		}
-		for _, message := range responses[index].GetTransactions() {
-			list.Transactions = append(list.Transactions, convertSlowTransaction(cluster.Nodes[index].NodeId, message))
-		}
-	}
-	if len(list.UnreachableNodeIDs) == len(cluster.Nodes) {
-		return nil, errNodesUnreachable
 	}
 	slices.SortStableFunc(list.Transactions, func(left, right SlowTransaction) int { return cmp.Compare(right.DurationMS, left.DurationMS) })
 	list.Transactions = list.Transactions[:min(len(list.Transactions), limit)]
@@ -83,7 +73,7 @@ func ListSlowTransactions(ctx context.Context, pool *adminclient.Pool, endpoints
 
 func convertSlowTransaction(nodeID uint32, message *parakvv1.SlowTransaction) SlowTransaction {
 	t := SlowTransaction{
-		TransactionID: hex.EncodeToString(message.TransactionId), CoordinatorNodeID: nodeID, ClientName: message.ClientName, ClientAddress: message.ClientAddress,
+		TransactionID: hex.EncodeToString(message.TransactionId), CoordinatorNodeID: nodeID, Client: Client{message.ClientName, message.ClientAddress},
 		Outcome: message.Outcome, Age: Milliseconds(message.AgeMicroseconds / 1000), SlowestGroupID: message.SlowestGroupId, SlowestNodeID: message.SlowestNodeId,
 		DurationMS: float64(tracing.SumStages(message.StageMicroseconds).Microseconds()) / 1000, Stages: []StageDuration{},
 	}
@@ -94,11 +84,6 @@ func convertSlowTransaction(nodeID uint32, message *parakvv1.SlowTransaction) Sl
 	}
 	slices.SortStableFunc(t.Stages, func(left, right StageDuration) int { return cmp.Compare(right.DurationMS, left.DurationMS) })
 	return t
-}
-
-// DescribeClient returns the client's name and address, as far as they are known.
-func (t SlowTransaction) DescribeClient() string {
-	return cmp.Or(strings.TrimSpace(t.ClientName+" "+t.ClientAddress), "-")
 }
 
 // DescribeSlowestGroup returns the group and its leaseholder, or "-".

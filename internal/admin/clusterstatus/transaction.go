@@ -54,7 +54,7 @@ func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints [
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := pool.DescribeCluster(ctx, endpoints)
+	cluster, err := pool.DescribeMembers(ctx, endpoints)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints [
 		InFlightKeys: []Key{}, Holders: []LockHolder{}, Waits: []LockWait{}, UnreachableNodeIDs: []uint32{},
 	}
 	addresses := t.addLocks(ctx, pool, cluster.Nodes, transactionID)
-	record, err := readRecord(ctx, pool, addresses, endpoints, transactionID)
+	record, err := readRecord(ctx, pool, addresses, transactionID)
 	if err != nil {
 		t.State, t.Error = StateUnavailable, status.Convert(err).Message()
 		return t, nil
@@ -79,27 +79,18 @@ func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints [
 }
 
 // readRecord asks a second node too, which covers one that is cut off from the record's group.
-// Without addresses of members it uses endpoints, because a load balancer may be the only route.
-func readRecord(ctx context.Context, pool *adminclient.Pool, addresses, endpoints []string, transactionID []byte) (*parakvv1.InspectTransactionResponse, error) {
-	inspect := func(ctx context.Context, node parakvv1.MonitoringClient) (*parakvv1.InspectTransactionResponse, error) {
+func readRecord(ctx context.Context, pool *adminclient.Pool, addresses []string, transactionID []byte) (*parakvv1.InspectTransactionResponse, error) {
+	return callFirst(ctx, pool, addresses[:min(len(addresses), 2)], recordTimeout, func(ctx context.Context, node parakvv1.MonitoringClient) (*parakvv1.InspectTransactionResponse, error) {
 		return node.InspectTransaction(ctx, &parakvv1.InspectTransactionRequest{TransactionId: transactionID}, allowLargeResponse)
-	}
-	if len(addresses) > 0 {
-		return callFirst(ctx, pool, addresses[:min(len(addresses), 2)], recordTimeout, inspect)
-	}
-	record, err := callFirst(ctx, pool, endpoints, recordTimeout, inspect)
-	if err != nil && pool.ReplaceFailedBackend(ctx, endpoints[0], endpoints[:1]) {
-		return callFirst(ctx, pool, endpoints[:1], recordTimeout, inspect)
-	}
-	return record, err
+	})
 }
 
 // addLocks returns the addresses of the members that responded.
 func (t *Transaction) addLocks(ctx context.Context, pool *adminclient.Pool, members []*parakvv1.NodeAddress, transactionID []byte) (addresses []string) {
-	ctx, cancel := pool.StartTimeout(ctx, callTimeout, listAddresses(members)...)
+	ctx, cancel := pool.StartTimeout(ctx, callTimeout, adminclient.ListAddresses(members)...)
 	defer cancel()
 	responses := make([]*parakvv1.ListLocksResponse, len(members))
-	for index, err := range pool.CallEach(listAddresses(members), func(index int, connection *grpc.ClientConn) (err error) {
+	for index, err := range pool.CallEach(adminclient.ListAddresses(members), func(index int, connection *grpc.ClientConn) (err error) {
 		responses[index], err = parakvv1.NewMonitoringClient(connection).ListLocks(ctx, &parakvv1.ListLocksRequest{TransactionId: transactionID}, allowLargeResponse)
 		return err
 	}) {

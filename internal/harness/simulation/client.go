@@ -314,8 +314,24 @@ func (c *client) startConcurrentQuery(a *attempt) {
 	if a.id != nil && c.random.sampleChance(0.06) {
 		c.startClient(func(other *client) {
 			other.task.sleep(c.random.sampleDuration(10*time.Microsecond, 20*time.Millisecond))
+			if other.random.sampleChance(0.3) {
+				other.cancelAttempt(a)
+			}
 			other.queryOutcome(a)
 		})
+	}
+}
+
+// cancelAttempt is the first step of `parakv transaction cancel`. Only the attempt's coordinator acts on it.
+func (c *client) cancelAttempt(a *attempt) {
+	id, err := parakvv1.DecodeTransactionID(a.id)
+	if err != nil {
+		c.cluster.recordFailure("transaction_id=%x: %v", a.id, err)
+	}
+	for _, host := range c.cluster.Hosts {
+		if n := host.GetNode(); n != nil && n.IsReady() {
+			host.process.schedule(localDelay, func() { n.CancelTransaction(id, func(*parakvv1.CancelTransactionResponse) {}) })
+		}
 	}
 }
 

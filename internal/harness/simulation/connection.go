@@ -18,7 +18,7 @@ func (h *Host) Connect() *Connection { return &Connection{host: h} }
 
 func (c *Connection) getState() *coordinator.Connection {
 	if c.state == nil || c.process != c.host.process {
-		c.state, c.process = &coordinator.Connection{Address: "simulated-client"}, c.host.process
+		c.state, c.process = &coordinator.Connection{}, c.host.process
 	}
 	return c.state
 }

@@ -69,7 +69,9 @@ func (f *Forwarder) sendRequest(c *call, nonce uint64, request *parakvv1.Request
 	}
 	f.watchedCalls = append(f.watchedCalls, c)
 	f.context.Metrics.Count(metrics.RequestForwarded)
-	f.context.Send(c.node, wire.Envelope{CallID: wire.CallID(nonce), Body: &wire.ForwardedRequest{Encoded: encodeMessage(&forwarded)}})
+	client, _ := coordinator.GetOrigin(c.caller)
+	body := &wire.ForwardedRequest{Encoded: encodeMessage(&forwarded), ClientName: client.Name, ClientAddress: client.Address}
+	f.context.Send(c.node, wire.Envelope{CallID: wire.CallID(nonce), Body: body})
 }
 
 // HandleResponse passes the coordinator's response to the client. It ignores a late or repeated one.

@@ -38,7 +38,8 @@ var rolesByMethod = map[string]certs.Role{
 	parakvv1.Monitoring_InspectTransaction_FullMethodName: certs.RoleReader,
 	parakvv1.Monitoring_ListLocks_FullMethodName:          certs.RoleReader,
 
-	parakvv1.Tracing_ListSlowTransactions_FullMethodName: certs.RoleReader,
+	parakvv1.Tracing_ListSlowTransactions_FullMethodName:  certs.RoleReader,
+	parakvv1.Transactions_ListTransactions_FullMethodName: certs.RoleReader,
 
 	// A backup or an export then needs no certificate that can change data.
 	parakvv1.Bulk_ListRanges_FullMethodName:  certs.RoleReader,

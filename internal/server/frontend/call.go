@@ -1,9 +1,11 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -43,13 +45,14 @@ func WaitForCallback[Result any](ctx context.Context, b *Backend, start func(cal
 	return result, err
 }
 
-// executeRequest submits a request with the timeout of ctx, and waits for its response. It sets RequestBytes, Connection and Caller.
+// executeRequest submits a request with the timeout of ctx, and waits for its response. It sets RequestBytes, Client, Connection and Caller.
 func (b *Backend) executeRequest(ctx context.Context, submission *node.Submission) (*parakvv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
 	submission.Request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
-	submission.RequestBytes, submission.Connection = submission.Request.SizeVT(), &getConnection(ctx).client
+	submission.RequestBytes, submission.Connection = submission.Request.SizeVT(), &getConnection(ctx).activity
+	submission.Client = identifyClient(ctx)
 	b.node.RecordActivity(submission.Connection)
 	response, err := WaitForCallback(ctx, b, func(respond func(*parakvv1.Response)) {
 		submission.Caller = coordinator.Respond(func(response *parakvv1.Response) {
@@ -72,6 +75,11 @@ func (b *Backend) executeRequest(ctx context.Context, submission *node.Submissio
 		}
 	}
 	return response, nil
+}
+
+// identifyClient takes the context of a gRPC call.
+func identifyClient(ctx context.Context) *coordinator.Client {
+	return coordinator.NewClient(cmp.Or(metadata.ValueFromIncomingContext(ctx, parakvv1.ClientNameMetadataKey)...), getConnection(ctx).remoteAddress)
 }
 
 // rollBackTransaction has no effect on a transaction that has ended or is committing.

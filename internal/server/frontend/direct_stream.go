@@ -13,6 +13,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 const (
@@ -97,7 +98,7 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 	}
 	stream.account = f.openBufferAccount(connection.RemoteAddr(), stream.socket.End)
 	defer stream.account.close()
-	stream.client.Address = connection.RemoteAddr().String()
+	stream.client = coordinator.NewClient("", connection.RemoteAddr().String())
 	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()

@@ -65,7 +65,7 @@ func getStatusCode(reason parakvv1.ErrorReason) codes.Code {
 		return codes.Aborted
 	case parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED, parakvv1.ErrorReason_ERROR_REASON_DISK_FULL:
 		return codes.FailedPrecondition
-	case parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED:
+	case parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, parakvv1.ErrorReason_ERROR_REASON_CANCELED:
 		// gRPC makes PERMISSION_DENIED of a proxy's HTTP 403, and a client may take
 		// FAILED_PRECONDITION for a duplicate of a transfer that has committed.
 		return codes.InvalidArgument

@@ -25,9 +25,10 @@ type grpcConnection struct {
 	openedStreamID uint32
 	callCount      atomic.Int64
 	// output belongs to gRPC's writer.
-	output frameScanner
-	// client is shared by the unary and Transact calls. Each Multiplex stream has its own.
-	client coordinator.Connection
+	output        frameScanner
+	remoteAddress string
+	// activity is shared by the unary and Transact calls. Each Multiplex stream has its own.
+	activity coordinator.Connection
 
 	mutex sync.Mutex
 	// streams has each call's stream until it ends on the wire. gRPC buffers its input until then, also after the call.
@@ -58,7 +59,7 @@ func (a accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, crede
 	}
 	account := a.frontend.openBufferAccount(socket.RemoteAddr(), func(error) { socket.Close() })
 	connection := &grpcConnection{Conn: socket, account: account, input: frameScanner{remainingBytes: http2PrefaceBytes}, streams: map[uint32]*streamInput{}}
-	connection.client.Address = socket.RemoteAddr().String()
+	connection.remoteAddress = socket.RemoteAddr().String()
 	return connection, info, nil
 }
 

@@ -26,13 +26,13 @@ const (
 	maxHeaderBytes = 16 << 10
 )
 
-// NewGRPCServer returns a server with the KeyValue service, for a listener.PortSplitter.
-func (f *Frontend) NewGRPCServer() *grpc.Server {
+// NewGRPCServer returns a server with the KeyValue service, for a listener.PortSplitter. interceptCall wraps the handlers of unary calls.
+func (f *Frontend) NewGRPCServer(interceptCall grpc.UnaryServerInterceptor) *grpc.Server {
 	grpcServer := grpc.NewServer(
 		grpc.Creds(accountingCredentials{listener.AcceptedCredentials{TransportCredentials: insecure.NewCredentials()}, f}),
 		grpc.InTapHandle(f.startCall),
 		grpc.StatsHandler(inputObserver{}),
-		grpc.UnaryInterceptor(accountUnaryResponse),
+		grpc.ChainUnaryInterceptor(accountUnaryResponse, interceptCall),
 		grpc.StreamInterceptor(accountStreamResponses),
 		grpc.ForceServerCodecV2(newMessageCodec()),
 		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),

@@ -27,9 +27,8 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 	}
 	defer release()
 	defer context.AfterFunc(stream.Context(), func() { requests.fail(status.FromContextError(stream.Context().Err()).Err()) })()
-	connection := getConnection(stream.Context())
-	requests.client.Address = connection.client.Address
-	connection.watchInput(stream.Context(), requests.reportProgress)
+	requests.client = identifyClient(stream.Context())
+	getConnection(stream.Context()).watchInput(stream.Context(), requests.reportProgress)
 	// Returning cancels the stream, which ends the receiver.
 	go receiveFrames(stream, requests)
 	for err == nil {

@@ -61,8 +61,9 @@ type requestStream struct {
 	// acceptsProgressFrames stays set after a frame with that field. progressSentAt belongs to the reader of the socket.
 	acceptsProgressFrames atomic.Bool
 	progressSentAt        time.Time
-	client                coordinator.Connection
-	// submissions belongs to the receiver.
+	activity              coordinator.Connection
+	// client and submissions belong to the receiver.
+	client      *coordinator.Client
 	submissions []*node.Submission
 	// These three belong to the sender. trailer has the fields that follow the responses,
 	// and endCause is set if the stream ends after taken.
@@ -99,7 +100,7 @@ func (r *requestStream) open(f *Frontend, b *Backend, role certs.Role, wakeSende
 	}
 	r.backend, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = b, role, wakeSender, openTransactions{}, &r.mutex
 	r.id, r.metrics, r.pinged = coordinator.StreamID(lastStreamID.Add(1)), f.Metrics, newWakeup()
-	b.node.RecordActivity(&r.client)
+	b.node.RecordActivity(&r.activity)
 	stopFailing := context.AfterFunc(b.ctx, func() { r.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(f.Draining, func() { r.closeAfterResponses(errShuttingDown) })
 	return func() {
@@ -160,8 +161,8 @@ func (r *requestStream) isAtLimit() bool {
 
 // setInputPaused keeps the heartbeats that the node leaves unread from counting as missing.
 func (r *requestStream) setInputPaused(isPaused bool) {
-	r.backend.node.RecordActivity(&r.client)
-	r.client.SetInputPaused(isPaused)
+	r.backend.node.RecordActivity(&r.activity)
+	r.activity.SetInputPaused(isPaused)
 }
 
 // exceedsActiveLimits requires mutex. It multiplies the limits by factor.
@@ -185,6 +186,9 @@ func (r *requestStream) submitFrame(frame *decodedFrame, mayWait bool) {
 	}
 	if frame.acceptsProgressFrames {
 		r.acceptsProgressFrames.Store(true)
+	}
+	if frame.clientName != "" {
+		r.client, frame.clientName = coordinator.NewClient(frame.clientName, r.client.Address), ""
 	}
 	if len(frame.requests) == 0 {
 		r.mutex.Lock()
@@ -218,7 +222,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 		acceptedCount++
 		request.stream, request.submission.Stream = r, r.id
 		request.submission.Rejection = r.admitRequest(&request.message)
-		request.submission.Connection = &r.client
+		request.submission.Client, request.submission.Connection = r.client, &r.activity
 		r.activeRequestCount++
 		r.activeRequestBytes += request.submission.RequestBytes
 	}

@@ -137,7 +137,7 @@ const progressInterval = 50 * time.Millisecond
 // reportProgress follows each arrival of input. A slow upload delays the client's
 // pings, so the node and the client would otherwise take each other for silent.
 func (r *requestStream) reportProgress(undecodedBytes int) {
-	r.backend.node.RecordActivity(&r.client)
+	r.backend.node.RecordActivity(&r.activity)
 	if budget.IsSmall(undecodedBytes) || !r.acceptsProgressFrames.Load() || time.Since(r.progressSentAt) < progressInterval {
 		return
 	}

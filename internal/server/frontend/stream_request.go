@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -165,6 +167,7 @@ func takeField(encoded *[]byte) (tag byte, integer uint64, content []byte) {
 type decodedFrame struct {
 	requests              []*streamRequest
 	acceptsProgressFrames bool
+	clientName            string
 	// A request of at least minAliasingBytes aliases the input, unless that is zero.
 	minAliasingBytes int
 }
@@ -197,6 +200,7 @@ func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
 				return err
 			}
 			f.acceptsProgressFrames = f.acceptsProgressFrames || field.AcceptsProgressFrames
+			f.clientName = cmp.Or(strings.Clone(field.ClientName), f.clientName)
 		}
 		encoded = encoded[fieldBytes:]
 	}

@@ -8,17 +8,8 @@ import (
 // Connection is what the event loops of a node know about one client connection.
 // Any goroutine may call its methods. Times are on the node's monotonic clock.
 type Connection struct {
-	// Address is the remote address. It does not change after the first request.
-	Address string
-
 	activeAt, markedSilentAt atomic.Int64
 	isInputPaused            atomic.Bool
-}
-
-// ConnectedCaller is a Caller whose request may have arrived on a Connection.
-type ConnectedCaller interface {
-	// GetConnection returns nil for a request without one.
-	GetConnection() *Connection
 }
 
 // RecordActivity reports input from the client. It undoes markSilent.
@@ -35,11 +26,4 @@ func (c *Connection) markSilent(now time.Duration) { c.markedSilentAt.Store(int6
 // isMarkedSilent is false for a nil Connection.
 func (c *Connection) isMarkedSilent() bool {
 	return c != nil && c.markedSilentAt.Load() > c.activeAt.Load()
-}
-
-func getConnection(caller Caller) *Connection {
-	if connected, isConnected := caller.(ConnectedCaller); isConnected {
-		return connected.GetConnection()
-	}
-	return nil
 }

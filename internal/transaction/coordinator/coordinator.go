@@ -230,7 +230,8 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 		t.afterTimestamp = after
 	}
 	t.idleTimeout = GetTimeout(begin.GetIdleTimeoutMicroseconds(), parakvv1.DefaultIdleTimeout)
-	t.connection = getConnection(first.caller)
+	t.beganAt = c.context.Now
+	t.client, t.connection = GetOrigin(first.caller)
 	t.sendsHeartbeats = begin.GetSendsHeartbeats() && t.connection != nil
 	t.blocking.abortCount = decodeAbortCount(begin.GetOptions().GetPriority())
 	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))

@@ -110,6 +110,6 @@ func (t *transaction) finishTrace() {
 	}
 	t.slowLog.AddTransaction(now, &parakvv1.SlowTransaction{
 		TransactionId: bytes.Clone(t.encodedID), Outcome: outcome, StageMicroseconds: slices.Clone(t.trace.Microseconds[:]),
-		SlowestGroupId: uint32(t.slowestGroup), SlowestNodeId: uint32(t.slowestNode),
+		ClientName: t.client.Name, ClientAddress: t.client.Address, SlowestGroupId: uint32(t.slowestGroup), SlowestNodeId: uint32(t.slowestNode),
 	})
 }

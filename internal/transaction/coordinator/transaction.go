@@ -92,6 +92,7 @@ type transaction struct {
 	order         stepOrder
 	// isClientDone is set once a commit or rollback has its response.
 	isClientDone bool
+	client       *Client
 	// connection may be nil, unless sendsHeartbeats is set.
 	connection      *Connection
 	sendsHeartbeats bool
@@ -101,13 +102,13 @@ type transaction struct {
 	hasWaited bool
 	calls     router.CallSet
 
-	idleTimeout, idleSince time.Duration
-	abortAfter             hlc.Timestamp
-	// commitDeadline is zero until a commit step with anything to write is queued.
-	commitDeadline time.Duration
-	woundKey       []byte
-	woundedAt      time.Duration
-	blocking       blockingState
+	beganAt, idleTimeout, idleSince time.Duration
+	abortAfter                      hlc.Timestamp
+	// commitDeadline and commitArrivedAt are zero until a commit step with anything to write is queued.
+	commitDeadline, commitArrivedAt time.Duration
+	woundKey                        []byte
+	woundedAt                       time.Duration
+	blocking                        blockingState
 
 	operations []*parakvv1.Operation
 	size       parakvv1.TransactionSize
@@ -136,6 +137,7 @@ func (t *transaction) enqueue(added *step) {
 	t.steps = append(t.steps, s)
 	t.requestTick()
 	if s.isCommit && t.commitDeadline == 0 && (len(t.operations) > 0 || slices.ContainsFunc(t.steps, (*step).hasOperations)) {
+		t.commitArrivedAt = t.context.Now
 		t.commitDeadline = max(min(s.deadline, t.convertToMonotonic(t.meta.ID.Deadline)), 1)
 	}
 	if t.getState() == commitstate.Open {

@@ -121,7 +121,7 @@ func (s *script) openRelayedTransaction() (relayed, older *transaction) {
 	s.partitionHost(s.coordinator, leader)
 	older = s.beginTransaction(s.rival, alice)
 	older.submitGet(alice).awaitSuccess()
-	relayed = s.beginTransaction(s.coordinator, alice).submitWrites(makePut(bob, "1"))
+	relayed = s.beginLongTransaction(s.coordinator, alice).submitWrites(makePut(bob, "1"))
 	s.awaitLockCount(bob, 1)
 	s.runFor(2 * time.Second)
 	requireEqual(s, "lock_count", s.awaitLeaseholder(bob).LockCount, 1)

@@ -18,7 +18,7 @@ func TestReadPassesAStreamOfStalledCommits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
-			open := s.beginTransaction(s.coordinator, bob).submitWrites(makePut(bob, "5"))
+			open := s.beginLongTransaction(s.coordinator, bob).submitWrites(makePut(bob, "5"))
 			s.awaitLockCount(bob, 1)
 			var reads []call
 			for index := range 1000 {
