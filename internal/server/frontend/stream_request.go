@@ -31,6 +31,7 @@ const (
 	commitBatchTag   = 3<<3 | bytesTag
 	operationTag     = 1<<3 | bytesTag
 	transactionIDTag = 2<<3 | bytesTag
+	optionsTag       = 3<<3 | bytesTag
 )
 
 // streamRequest is one request of a stream, and its coordinator.Caller.
@@ -44,6 +45,7 @@ type streamRequest struct {
 	encoded    []byte
 	body       parakvv1.Request_CommitBatch
 	batch      parakvv1.CommitBatchRequest
+	options    parakvv1.TransactionOptions
 	operations []parakvv1.Operation
 }
 
@@ -122,13 +124,19 @@ func (r *streamRequest) decodeBatch(encoded []byte) bool {
 
 func (r *streamRequest) decodeBatchBody() bool {
 	encodedOperations := make([][]byte, 0, maxPooledOperationCount)
-	r.batch.Operations, r.batch.TransactionId = r.batch.Operations[:0], nil
+	r.batch.Operations, r.batch.TransactionId, r.batch.Options = r.batch.Operations[:0], nil, nil
+	r.options = parakvv1.TransactionOptions{}
 	for remaining := r.encoded; len(remaining) > 0; {
 		switch tag, _, content := takeField(&remaining); {
 		case tag == operationTag && len(encodedOperations) < maxPooledOperationCount:
 			encodedOperations = append(encodedOperations, content)
 		case tag == transactionIDTag:
 			r.batch.TransactionId = content
+		case tag == optionsTag:
+			r.batch.Options = &r.options
+			if r.options.UnmarshalVTUnsafe(content) != nil {
+				return false
+			}
 		default:
 			return false
 		}

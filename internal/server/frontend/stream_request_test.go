@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
@@ -25,7 +26,7 @@ var transferOperation = &parakvv1.Operation{
 func FuzzDecodePooledRequest(f *testing.F) {
 	previous := encodeBatchRequest(3, &parakvv1.Operation{
 		Type: 1, Key: []byte("k"), Value: []byte("v"), Delta: 1, Minimum: new(int64(1)), AllowNegative: true, CreateIfAbsent: true, OriginalTimestamp: 1,
-	}, nil)
+	}, &parakvv1.TransactionOptions{Priority: 2, CommitProtocol: 1, AfterTimestamp: 3})
 	f.Add(previous)
 	f.Add(slices.Concat(previous, previous))
 	f.Add([]byte{commitBatchTag, 0})
@@ -47,8 +48,23 @@ func FuzzDecodePooledRequest(f *testing.F) {
 	})
 }
 
+// A field that decodeBatch does not know makes every batch of a client that sets it allocate.
+func TestPooledRequestKnowsEveryFieldOfABatch(t *testing.T) {
+	fields := new(parakvv1.CommitBatchRequest).ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		request := &streamRequest{encoded: []byte{byte(field.Number())<<3 | bytesTag, 0}}
+		if field.Kind() != protoreflect.BytesKind && field.Kind() != protoreflect.StringKind && field.Kind() != protoreflect.MessageKind {
+			request.encoded[0] = byte(field.Number())<<3 | varintTag
+		}
+		if !request.decodeBatchBody() {
+			t.Errorf("decodeBatchBody rejected field=%s", field.Name())
+		}
+	}
+}
+
 func TestReusedRequestDecodesAndRespondsWithoutAllocation(t *testing.T) {
-	encoded := encodeBatchRequest(12, transferOperation, nil)
+	encoded := encodeBatchRequest(12, transferOperation, &parakvv1.TransactionOptions{AfterTimestamp: 1})
 	response := &parakvv1.Response{Body: &parakvv1.Response_CommitBatch{CommitBatch: &parakvv1.CommitResponse{CommitTimestamp: 1}}}
 	request := &streamRequest{stream: &requestStream{wakeSender: func() {}, account: new(bufferBudget).openAccount(nil)}}
 	allocationCount := testing.AllocsPerRun(100, func() {
