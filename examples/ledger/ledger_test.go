@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/parakvtest"
 )
 
 // hangTimeout only ends a test that would otherwise hang.
@@ -24,23 +24,19 @@ type fixture struct {
 	*Ledger
 	t       *testing.T
 	ctx     context.Context
-	cluster *servertest.Cluster
+	cluster *parakvtest.Cluster
 }
 
-func startCluster(t *testing.T) *servertest.Cluster {
+func startCluster(t *testing.T) *parakvtest.Cluster {
 	// A request then writes to several groups.
-	splitKeys := [][]byte{[]byte(balancePrefix + "b"), []byte(entryPrefix), []byte(holdPrefix), []byte(requestPrefix)}
-	return servertest.StartCluster(t, servertest.Options{SplitKeys: splitKeys})
+	return parakvtest.StartCluster(t, []byte(balancePrefix+"b"), []byte(entryPrefix), []byte(holdPrefix), []byte(requestPrefix))
 }
 
 func startFixture(t *testing.T) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, cluster: startCluster(t)}
-	db, err := client.Connect(ctx, client.Config{Endpoints: f.cluster.Endpoints})
-	f.requireNoError(err)
-	t.Cleanup(func() { db.Close() })
-	f.Ledger = &Ledger{DB: db, AttemptTimeout: 10 * time.Second, Logger: slog.New(slog.DiscardHandler)}
+	f.Ledger = &Ledger{DB: f.cluster.Connect(), AttemptTimeout: 10 * time.Second, Logger: slog.New(slog.DiscardHandler)}
 	for _, account := range []string{"alice", "bob", "shop"} {
 		f.requireNoError(f.OpenAccount(ctx, account))
 	}
@@ -146,14 +142,16 @@ func TestTransferIsRetriedThroughTheLossOfAMajority(t *testing.T) {
 	f := startFixture(t)
 	failedAttempts := make(signalWriter, 1)
 	f.AttemptTimeout, f.Logger = time.Second, slog.New(slog.NewTextHandler(failedAttempts, nil))
-	f.requireNoError(errors.Join(f.cluster.StopNode(1), f.cluster.StopNode(2)))
+	f.cluster.StopNode(1)
+	f.cluster.StopNode(2)
 	results := make(chan error, 1)
 	go func() {
 		_, err := f.Transfer(f.ctx, "t1", "alice", "bob", 30)
 		results <- err
 	}()
 	<-failedAttempts
-	f.requireNoError(errors.Join(f.cluster.RestartNode(1), f.cluster.RestartNode(2)))
+	f.cluster.RestartNode(1)
+	f.cluster.RestartNode(2)
 	f.requireNoError(<-results)
 	f.requireBalances(map[string]int64{"alice": 70, "bob": 30}, 0)
 }

@@ -101,6 +101,7 @@ func newRootCommand() *cobra.Command {
 		newUpgradeCommand(),
 		newInitCommand(),
 		newCertCommand(),
+		newDevCommand(),
 		newClusterCommand(),
 		newBenchCommand(),
 		newDemoCommand(),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -67,6 +68,9 @@ type Config struct {
 	// AlternatesShardMerge merges and splits the shards whatever their load. It is for
 	// the simulation, whose loops take no time, and gains a server nothing.
 	AlternatesShardMerge bool
+	// ReplaceResponse, if set, returns what a client gets instead of the response to a started request.
+	// Every loop calls it. Package parakvtest loses responses with it.
+	ReplaceResponse func(*parakvv1.Request, *parakvv1.Response) *parakvv1.Response
 	// ToleratedStall is as in liveness.Config.
 	ToleratedStall time.Duration
 	// MaxVerificationPause, unless it is zero, shortens the pauses of the background verification.

@@ -120,6 +120,9 @@ func (s *Submission) Respond(response *parakvv1.Response) {
 		}
 		reason := response.GetError().GetReason()
 		s.shard.requests.controller.Finish(reason == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE || reason == parakvv1.ErrorReason_ERROR_REASON_AMBIGUOUS)
+		if replace := s.shard.node.config.ReplaceResponse; replace != nil {
+			response = replace(s.Request, response)
+		}
 	}
 	if s.budgets != nil {
 		s.budgets.addLoad(s.load, -1)

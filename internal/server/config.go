@@ -12,9 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
 	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 // Defaults for the zero fields of a Config.
@@ -49,7 +51,7 @@ type Config struct {
 	// TLSDirectory holds the node's identity. Empty is plaintext, and every client has every role.
 	TLSDirectory string
 	// HTTPTLS makes HTTPListenAddress require TLS and a client certificate too.
-	// Without it, a node with a TLSDirectory serves only /metrics there.
+	// Without it, a node with a TLSDirectory serves only /metrics, /healthz and /readyz there.
 	HTTPTLS bool
 	// Insecure permits listen addresses other than loopback without TLS.
 	Insecure bool
@@ -84,6 +86,10 @@ type Config struct {
 	CheckpointLogBytes int
 	// ToleratedStall is as in liveness.Config, so a test can keep a stall of its process from counting as a fault.
 	ToleratedStall time.Duration
+	// SharedMemory is as in raftlog.Options.
+	SharedMemory raftlog.SharedMemory
+	// ReplaceResponse is as in node.Config.
+	ReplaceResponse func(*parakvv1.Request, *parakvv1.Response) *parakvv1.Response
 	// FS wraps the disk for the store and the log, so a test can make it fail.
 	FS vfs.FS
 	// Logger may be nil.

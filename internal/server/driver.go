@@ -85,7 +85,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			Address:        address,
 			Environment:    d,
 			Store:          store,
-			Log:            raftlog.Options{Directory: logPath, FS: config.FS, PreferDirectIO: true, HostAddress: address, ReadDiskUsage: readLogDiskUsage},
+			Log:            raftlog.Options{Directory: logPath, FS: config.FS, PreferDirectIO: true, HostAddress: address, ReadDiskUsage: readLogDiskUsage, SharedMemory: config.SharedMemory},
 			ShardCount:     config.ShardCount,
 			Seed:           rand.Uint64(),
 			Logger:         config.Logger,
@@ -99,6 +99,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			DeltaBudgetCount:   config.planMemory().deltaBudgetCount,
 			RetainedLogBytes:   config.planMemory().retainedLogBytes,
 			BatchInterval:      config.BatchInterval,
+			ReplaceResponse:    config.ReplaceResponse,
 			ToleratedStall:     config.ToleratedStall,
 		})
 		return err

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/pprof"
 
@@ -19,6 +20,8 @@ func (s *Server) newHTTPHandler(statusPool *adminclient.Pool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", statuspage.NewHandler(statusPool, s.address))
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "running") })
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

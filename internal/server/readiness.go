@@ -1,6 +1,8 @@
 package server
 
 import (
+	"fmt"
+	"net/http"
 	"time"
 
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
@@ -59,4 +61,14 @@ func (s *Server) reportReadiness(d *driver) {
 			return
 		}
 	}
+}
+
+// serveReadiness reports the health service readinessServiceName as an HTTP status.
+func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	response, err := s.health.Check(request.Context(), &healthv1.HealthCheckRequest{Service: readinessServiceName})
+	if err != nil || response.Status != healthv1.HealthCheckResponse_SERVING {
+		http.Error(writer, "not ready; the node's log has the cause", http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
 }

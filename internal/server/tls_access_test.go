@@ -31,13 +31,15 @@ func checkHTTPStatus(address, path string, expected int) error {
 	return nil
 }
 
-func TestNodeWithTLSServesOnlyMetricsWithoutACertificate(t *testing.T) {
+func TestNodeWithTLSServesOnlyMetricsAndProbesWithoutACertificate(t *testing.T) {
 	cluster := servertest.StartCluster(t, servertest.Options{
 		TLSDirectory: certstest.CreateAuthority(t).IssueIdentity(certs.RoleNode),
 		Configure:    func(index int, config *server.Config) { config.Insecure = index == 1 },
 	})
 	for index := range 2 {
 		requireNoError(t, checkHTTPStatus(cluster.GetHTTPAddress(index), "/metrics", http.StatusOK))
+		requireNoError(t, checkHTTPStatus(cluster.GetHTTPAddress(index), "/healthz", http.StatusOK))
+		waitUntil(t, func() error { return checkHTTPStatus(cluster.GetHTTPAddress(index), "/readyz", http.StatusOK) })
 		for _, path := range []string{
 			"/", "/?/metrics", "/metrics/..", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/goroutine?debug=2",
 			"/debug/pprof/profile?seconds=1", "/debug/pprof/symbol", "/debug/pprof/trace", "/debug/pprof/cmdline",
@@ -45,6 +47,12 @@ func TestNodeWithTLSServesOnlyMetricsWithoutACertificate(t *testing.T) {
 			requireNoError(t, checkHTTPStatus(cluster.GetHTTPAddress(index), path, http.StatusForbidden))
 		}
 	}
+}
+
+func TestUninitializedNodeIsHealthyButNotReady(t *testing.T) {
+	address := servertest.StartCluster(t, servertest.Options{Uninitialized: true}).GetHTTPAddress(0)
+	requireNoError(t, checkHTTPStatus(address, "/healthz", http.StatusOK))
+	requireNoError(t, checkHTTPStatus(address, "/readyz", http.StatusServiceUnavailable))
 }
 
 func copyAuthorities(t *testing.T, directory string, authorities ...*certstest.Authority) {

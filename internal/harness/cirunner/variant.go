@@ -47,7 +47,7 @@ var allVariants = []variant{
 			// Each test of these packages runs its code on one goroutine.
 			"spec", "internal/cluster/placement", "internal/replication", "internal/transaction", "internal/harness/simulation",
 			// These tests need more throughput than the detector permits.
-			"examples", "internal/harness/commitbench", "internal/harness/compatibility", "internal/harness/endtoend",
+			"examples", "parakvtest", "internal/harness/commitbench", "internal/harness/compatibility", "internal/harness/endtoend",
 		},
 		// These tests move up to hundreds of MiB within the timeout of a request or a connection, for which the detector is too slow.
 		skipPattern: regexp.MustCompile("TestMultiplexShedsReads|TestLimitsAreInclusive|TestNodeJoinsWithADirectoryAbove|TestFrameSizeLimitIsExact"),

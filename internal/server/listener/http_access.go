@@ -7,12 +7,13 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 )
 
-// readerPath is the only HTTP path that needs less than the admin role.
-const readerPath = "/metrics"
+// readerPaths are the HTTP paths that need less than the admin role.
+var readerPaths = []string{"/metrics", "/healthz", "/readyz"}
 
 // HTTPAccess decides which HTTP requests a node serves.
 type HTTPAccess struct {
@@ -55,7 +56,7 @@ func (a HTTPAccess) authorizeHTTPRequest(request *http.Request) error {
 		return err
 	}
 	required := certs.RoleAdmin
-	if request.URL.Path == readerPath {
+	if slices.Contains(readerPaths, request.URL.Path) {
 		required = certs.RoleReader
 	}
 	if failure := CheckRole(role, required, "this path"); failure != nil {
@@ -64,10 +65,10 @@ func (a HTTPAccess) authorizeHTTPRequest(request *http.Request) error {
 	return a.Credentials.NewPeerCheck(request.TLS)()
 }
 
-// checkReaderPath limits a request without a certificate to the metrics. The
+// checkReaderPath limits a request without a certificate to readerPaths. The
 // status page shows keys, and a goroutine profile shows function arguments.
 func checkReaderPath(request *http.Request) error {
-	if request.URL.Path != readerPath {
+	if !slices.Contains(readerPaths, request.URL.Path) {
 		return fmt.Errorf("path=%.200q needs a certificate with role=%v; start the node with --http-tls, or use `parakv status`", request.URL.Path, certs.RoleAdmin)
 	}
 	return nil
