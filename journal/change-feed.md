@@ -20,3 +20,8 @@ under short or toggled retentions. Lag, catch-up and the cost to transfers at 50
 and the history has none of the benchmark's commits. Ignoring unknown transactions, or selecting only the recorded keys, would have hidden
 invented ones and left the overload itself unchecked. Instead `workload.FeedAudit` compares each transaction with a key of a benchmark run
 against that run's acknowledged commits, and every other one must still be in the history.
+
+**Large transactions.** A page first held a group's whole part of a transaction, so one peer message could have 16 MiB, and every group's
+buffer as much. A page now ends at any change, and the next read continues after that key. Only the transaction that follows the delivered
+position may exceed its group's buffer. Giving its reads a whole piece at once was rejected: during a catch-up nearly every page ends within
+some transfer, so each of 20,000 groups would come to buffer a piece. Their size doubles instead. Each continuation passes over its period's keys again, but copies no value outside its page.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -45,13 +46,17 @@ or a commit timestamp. The cluster needs 'parakv settings set --change-retention
 		options.Spans = []client.Span{span}
 		return flags.runWithClient(command, func(ctx context.Context, db *client.DB, printer *dataPrinter) error {
 			lines := changePrinter{dataPrinter: printer, warnings: command.ErrOrStderr(), until: options.Until}
+			position := options.After
 			for event, err := range db.ReadChanges(ctx, options) {
 				if err == nil {
 					err = lines.printEvent(event)
 				}
-				if err != nil {
+				if errors.Is(err, client.ErrUnavailable) && ctx.Err() != nil {
+					return lines.reportInterruption(position)
+				} else if err != nil {
 					return err
 				}
+				position = event.Timestamp
 			}
 			return nil
 		})
@@ -79,9 +84,23 @@ func (p *changePrinter) printEvent(event client.ChangeEvent) error {
 	}
 	if event.Timestamp == p.until || time.Since(p.resolvedPrintedAt) >= resolvedLineInterval {
 		p.resolvedPrintedAt = time.Now()
-		fmt.Fprintf(p.output, "{\"resolved_timestamp\":\"%d\"}\n", event.Timestamp)
+		p.printPosition(event.Timestamp)
 	}
 	return p.output.Flush()
+}
+
+func (p *changePrinter) printPosition(position client.Timestamp) {
+	fmt.Fprintf(p.output, "{\"resolved_timestamp\":\"%d\"}\n", position)
+}
+
+// reportInterruption ends the output with the position from which to resume. A signal is
+// the normal end of a feed without --until, and leaves any other incomplete.
+func (p *changePrinter) reportInterruption(position client.Timestamp) error {
+	p.printPosition(position)
+	if p.until != 0 && position < p.until {
+		return fmt.Errorf("interrupted at position=%d, before until=%d", position, p.until)
+	}
+	return nil
 }
 
 func (p *changePrinter) printTransaction(event client.ChangeEvent) error {

@@ -18,7 +18,9 @@ type ReadChanges struct {
 	// Generation is the group's in the caller's directory. The result covers the keys of exactly that generation.
 	Generation kv.HandoverID
 	After      hlc.Timestamp
-	// MaxBytes ends the result after the transaction that reaches it.
+	// AfterKey is empty, or the PartialKey of the result whose Resolved is After.
+	AfterKey []byte
+	// MaxBytes ends the result after the change that reaches it.
 	MaxBytes uint32
 }
 
@@ -28,6 +30,7 @@ func (m *ReadChanges) Code(c *codec.Codec) {
 	m.Spans.Code(c)
 	codec.Uint(c, &m.Generation)
 	codec.Fixed(c, &m.After)
+	c.Bytes(&m.AfterKey)
 	codec.Uint(c, &m.MaxBytes)
 }
 
@@ -35,8 +38,10 @@ func (m *ReadChanges) Code(c *codec.Codec) {
 type ChangesResult struct {
 	// Changes is a sequence of kv.Change, sorted by timestamp and key: all that will ever be above After and up to Resolved.
 	Changes []byte
-	// Resolved is at most After if the group can make no progress now.
+	// Resolved is at most After, without a PartialKey, if the group can make no progress now.
 	Resolved hlc.Timestamp
+	// PartialKey is set if Changes ends with those of the timestamp Resolved+1, up to and including that key.
+	PartialKey []byte
 	// Horizon is the lowest After that the group can serve, or zero if it does not record changes.
 	// The result of a request below it has no changes and no progress.
 	Horizon hlc.Timestamp
@@ -52,6 +57,7 @@ func (*ChangesResult) GetKind() Kind { return KindChangesResult }
 func (m *ChangesResult) Code(c *codec.Codec) {
 	c.Bytes(&m.Changes)
 	codec.Fixed(c, &m.Resolved)
+	c.Bytes(&m.PartialKey)
 	codec.Fixed(c, &m.Horizon)
 	c.Bool(&m.HasMore)
 	c.Bytes(&m.BlockingKey)

@@ -11,14 +11,15 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// changePageBuilder takes changes in any order, and keeps the earliest transactions that fill
+// changePageBuilder takes changes in any order, and keeps the earliest ones that fill
 // maxBytes. Its memory is proportional to that page, however many changes it gets.
 type changePageBuilder struct {
-	// through falls whenever later transactions are dropped.
-	through  hlc.Timestamp
-	maxBytes int
-	encoder  codec.Codec
-	entries  []changeEntry
+	// The page starts as its ChangeQuery does, and ends as a ChangePage. The end falls whenever later changes are dropped.
+	after, through       hlc.Timestamp
+	afterKey, partialKey []byte
+	maxBytes             int
+	encoder              codec.Codec
+	entries              []changeEntry
 	// keptBytes is the size of the buffer after the latest sortAndTruncate.
 	keptBytes int
 }
@@ -31,9 +32,10 @@ type changeEntry struct {
 
 var changePageBuilders = sync.Pool{New: func() any { return new(changePageBuilder) }}
 
-func newChangePageBuilder(through hlc.Timestamp, maxBytes int) *changePageBuilder {
+func newChangePageBuilder(query *ChangeQuery) *changePageBuilder {
 	b := changePageBuilders.Get().(*changePageBuilder)
-	b.through, b.maxBytes, b.entries, b.keptBytes = through, max(maxBytes, 1), b.entries[:0], 0
+	b.after, b.afterKey, b.through, b.partialKey = query.After, query.AfterKey, query.Through, nil
+	b.maxBytes, b.entries, b.keptBytes = max(query.MaxBytes, 1), b.entries[:0], 0
 	b.encoder.Reset(b.encoder.Buffer()[:0])
 	return b
 }
@@ -42,9 +44,23 @@ func (b *changePageBuilder) releaseBuffers() { changePageBuilders.Put(b) }
 
 func (b *changePageBuilder) isFull() bool { return len(b.encoder.Buffer()) >= b.maxBytes }
 
+func (b *changePageBuilder) containsChange(timestamp hlc.Timestamp, key []byte) bool {
+	if timestamp <= b.after || (timestamp-1 == b.after && bytes.Compare(key, b.afterKey) <= 0) {
+		return false
+	}
+	return timestamp <= b.through || (timestamp-1 == b.through && bytes.Compare(key, b.partialKey) <= 0)
+}
+
+// lowerEnd drops the changes above through.
+func (b *changePageBuilder) lowerEnd(through hlc.Timestamp) {
+	if through <= b.through {
+		b.through, b.partialKey = through, nil
+	}
+}
+
 // addChange copies change.
 func (b *changePageBuilder) addChange(change kv.Change) {
-	if change.Timestamp > b.through {
+	if !b.containsChange(change.Timestamp, change.Key) {
 		return
 	}
 	start := len(b.encoder.Buffer())
@@ -76,8 +92,12 @@ func (b *changePageBuilder) sortAndTruncate() []byte {
 	b.entries = slices.CompactFunc(b.entries, func(left, right changeEntry) bool { return b.compareEntries(left, right) == 0 })
 	b.keptBytes = 0
 	for index, entry := range b.entries {
-		if b.keptBytes >= b.maxBytes && entry.timestamp != b.entries[index-1].timestamp {
-			b.entries, b.through = b.entries[:index], min(b.through, entry.timestamp-1)
+		if b.keptBytes >= b.maxBytes {
+			b.lowerEnd(entry.timestamp - 1)
+			if last := b.entries[index-1]; last.timestamp == entry.timestamp {
+				b.partialKey = bytes.Clone(b.getKey(last))
+			}
+			b.entries = b.entries[:index]
 			break
 		}
 		b.keptBytes += entry.end - entry.start
@@ -92,7 +112,9 @@ func (b *changePageBuilder) sortAndTruncate() []byte {
 }
 
 func (b *changePageBuilder) finishPage() ChangePage {
-	b.entries = slices.DeleteFunc(b.entries, func(entry changeEntry) bool { return entry.timestamp > b.through })
+	b.entries = slices.DeleteFunc(b.entries, func(entry changeEntry) bool {
+		return entry.timestamp > b.through && !b.containsChange(entry.timestamp, b.getKey(entry))
+	})
 	encoded := b.sortAndTruncate()
-	return ChangePage{Encoded: encoded, Through: b.through}
+	return ChangePage{Encoded: encoded, Through: b.through, PartialKey: b.partialKey}
 }

@@ -26,7 +26,9 @@ type ChangeQuery struct {
 	// Spans are sorted and disjoint.
 	Spans          []kv.Span
 	After, Through hlc.Timestamp
-	// MaxBytes ends the page after the transaction that reaches it.
+	// AfterKey omits the changes of the timestamp After+1 up to and including that key.
+	AfterKey []byte
+	// MaxBytes ends the page after the change that reaches it.
 	MaxBytes int
 	// Unstored are further changes for the page, which the store may have too.
 	Unstored []kv.Change
@@ -37,6 +39,8 @@ type ChangePage struct {
 	// Encoded is a sequence of kv.Change, sorted by timestamp and then by key.
 	Encoded []byte
 	Through hlc.Timestamp
+	// PartialKey is set if Encoded ends with the changes of the timestamp Through+1 up to and including that key.
+	PartialKey []byte
 }
 
 // ChangeReader reads change rows on any goroutine.
@@ -50,7 +54,7 @@ func (s *Session) NewChangeReader() ChangeReader {
 
 // ReadPage may wait for the disk. The caller checks Horizons.Change afterwards.
 func (r ChangeReader) ReadPage(query ChangeQuery) (ChangePage, error) {
-	builder := newChangePageBuilder(query.Through, query.MaxBytes)
+	builder := newChangePageBuilder(&query)
 	defer builder.releaseBuffers()
 	for _, change := range query.Unstored {
 		builder.addChange(change)
@@ -74,7 +78,7 @@ func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *chang
 		if next := rowcodec.ChangePeriod(row.Period); next > period {
 			period = next
 			if builder.isFull() || skipCount >= maxSkipsPerChunk {
-				builder.through = min(builder.through, period.GetStart()-1)
+				builder.lowerEnd(period.GetStart() - 1)
 				return nil
 			}
 		}
@@ -83,7 +87,7 @@ func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *chang
 			valid = iterator.SeekGE(next)
 			continue
 		}
-		if row.Timestamp > query.After {
+		if builder.containsChange(row.Timestamp, row.Key) {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return err

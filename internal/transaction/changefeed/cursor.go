@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +20,9 @@ type cursor struct {
 	generation kv.HandoverID
 	// resolved is the timestamp through which all changes are delivered or buffered.
 	resolved hlc.Timestamp
-	// head is the first buffered change, if hasHead is set. pages has the encoded rest.
+	// partialKey is set if the changes of the next timestamp are buffered up to and including that key.
+	partialKey []byte
+	// head is the first buffered change if hasHead is set, and otherwise the last delivered one. pages has the encoded rest.
 	head          kv.Change
 	hasHead       bool
 	pages         [][]byte
@@ -44,8 +47,10 @@ func (c *cursor) appendPage(page []byte) error {
 }
 
 func (c *cursor) advanceHead() error {
-	c.head, c.hasHead = kv.Change{}, len(c.pages) > 0
+	previous := c.head
+	c.hasHead = len(c.pages) > 0
 	if !c.hasHead {
+		c.head = kv.Change{Timestamp: previous.Timestamp, Key: bytes.Clone(previous.Key)} // The page can be collected.
 		return nil
 	}
 	decoder := codec.MakeDecoder(c.pages[0])
@@ -55,7 +60,30 @@ func (c *cursor) advanceHead() error {
 	if len(c.pages[0]) == 0 {
 		c.pages = slices.Delete(c.pages, 0, 1)
 	}
+	if decoder.Err() == nil && compareChanges(&previous, &c.head) >= 0 {
+		return fmt.Errorf("key=%.80q at timestamp=%d follows key=%.80q at timestamp=%d", c.head.Key, c.head.Timestamp, previous.Key, previous.Timestamp)
+	}
 	return decoder.Err()
+}
+
+// getRequestBytes returns the size of the next read, or zero if the buffer is full. The transaction that follows
+// position must be buffered whole, whatever its size, so its pages double up to a piece.
+func (c *cursor) getRequestBytes(position hlc.Timestamp, pageBytes, pieceBytes int) int {
+	switch {
+	case c.resolved <= position:
+		return max(pageBytes, min(c.bufferedBytes, pieceBytes))
+	case c.bufferedBytes < pageBytes:
+		return pageBytes
+	}
+	return 0
+}
+
+// compareChanges orders by timestamp and then by key.
+func compareChanges(left, right *kv.Change) int {
+	if left.Timestamp != right.Timestamp {
+		return cmp.Compare(left.Timestamp, right.Timestamp)
+	}
+	return bytes.Compare(left.Key, right.Key)
 }
 
 func (c *cursor) describeStall() string {
@@ -77,11 +105,7 @@ func (h cursorHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left
 func (h *cursorHeap) Push(added any)      { *h = append(*h, added.(*cursor)) }
 
 func (h cursorHeap) Less(left, right int) bool {
-	first, second := &h[left].head, &h[right].head
-	if first.Timestamp != second.Timestamp {
-		return first.Timestamp < second.Timestamp
-	}
-	return bytes.Compare(first.Key, second.Key) < 0
+	return compareChanges(&h[left].head, &h[right].head) < 0
 }
 
 func (h *cursorHeap) Pop() any {

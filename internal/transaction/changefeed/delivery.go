@@ -3,6 +3,7 @@ package changefeed
 import (
 	"cmp"
 	"container/heap"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,6 +49,10 @@ func (m *Merger) mergeThrough(resolved hlc.Timestamp) []*parakvv1.ReadChangesRes
 	builder.startResponse()
 	for len(pending) > 0 && pending[0].head.Timestamp <= resolved {
 		c := pending[0]
+		if c.head.Timestamp <= m.position {
+			m.checkDecoding(c, fmt.Errorf("timestamp=%d is not above position=%d", c.head.Timestamp, m.position))
+			return nil
+		}
 		if builder.isFullBefore(c.head.Timestamp) {
 			resolved = c.head.Timestamp - 1
 			break

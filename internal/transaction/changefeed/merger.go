@@ -75,9 +75,10 @@ func (m *Merger) StartReads(routes *directory.Directory, now time.Duration) (rea
 	}
 	pageBytes := max(min(m.options.PieceBytes, requestedPieceCount*m.options.PieceBytes/len(m.cursors)), 1)
 	for _, c := range m.cursors {
-		if now >= c.nextReadAt && c.bufferedBytes < pageBytes && c.resolved < m.options.Until {
+		requestBytes := c.getRequestBytes(m.position, pageBytes, m.options.PieceBytes)
+		if now >= c.nextReadAt && requestBytes > 0 && c.resolved < m.options.Until {
 			c.nextReadAt = readInProgress
-			request := wire.ReadChanges{Spans: m.options.Spans, Generation: c.generation, After: c.resolved, MaxBytes: uint32(pageBytes)}
+			request := wire.ReadChanges{Spans: m.options.Spans, Generation: c.generation, After: c.resolved, AfterKey: c.partialKey, MaxBytes: uint32(requestBytes)}
 			reads = append(reads, &Read{Group: c.group, Request: request, cursor: c})
 		}
 	}
@@ -136,15 +137,15 @@ func (m *Merger) acceptResult(c *cursor, result *wire.ChangesResult, now time.Du
 			m.position, result.Horizon, c.group, m.routes.Settings.ChangeRetention)
 		return
 	}
-	if result.Resolved > c.resolved {
-		c.resolved = result.Resolved
+	if result.Resolved > c.resolved || (result.Resolved == c.resolved && len(result.PartialKey) > 0) {
+		c.resolved, c.partialKey = result.Resolved, bytes.Clone(result.PartialKey)
 		m.checkDecoding(c, c.appendPage(result.Changes))
 	}
 	if result.HasMore {
 		c.nextReadAt = now
 	}
 	c.lastResult = *result
-	c.lastResult.Changes, c.lastResult.BlockingKey = nil, bytes.Clone(result.BlockingKey)
+	c.lastResult.Changes, c.lastResult.PartialKey, c.lastResult.BlockingKey = nil, nil, bytes.Clone(result.BlockingKey)
 }
 
 func (m *Merger) checkDecoding(c *cursor, err error) {

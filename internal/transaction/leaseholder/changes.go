@@ -61,7 +61,8 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 		l.respondWithChanges(caller, request.After, result)
 		return
 	}
-	query, ownedSpans := mvcc.ChangeQuery{Spans: request.Spans.ListSpans(), After: request.After, Through: result.Resolved, MaxBytes: int(request.MaxBytes)}, ownership.Spans
+	query := mvcc.ChangeQuery{Spans: request.Spans.ListSpans(), After: request.After, AfterKey: request.AfterKey, Through: result.Resolved, MaxBytes: int(request.MaxBytes)}
+	ownedSpans := ownership.Spans
 	reader := l.state.PrepareChangeQuery(&query)
 	var page mvcc.ChangePage
 	var err error
@@ -73,7 +74,7 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 			panic(err) // As in a Session, a *mvcc.StorageError stops the loop.
 		}
 		if page.Through < result.Resolved {
-			result = &wire.ChangesResult{Horizon: result.Horizon, Resolved: page.Through, HasMore: true}
+			result = &wire.ChangesResult{Horizon: result.Horizon, Resolved: page.Through, PartialKey: page.PartialKey, HasMore: true}
 		}
 		result.Changes = page.Encoded
 		l.respondWithChanges(caller, query.After, result)

@@ -67,6 +67,7 @@ func FuzzDecodeRowKey(f *testing.F) {
 		f.Add([]byte(key))
 		f.Add(AppendPrefix(nil, KeyspaceVersion, []byte(key)))
 		f.Add(AppendVersionKey(nil, []byte(key), 5))
+		f.Add(AppendChangeKey(nil, []byte(key), 1<<62))
 		f.Add(AppendOutcomeKey(nil, 1<<33, []byte(key), kv.TransactionID{Deadline: 5, Nonce: 6}))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -78,6 +79,9 @@ func FuzzDecodeRowKey(f *testing.F) {
 			return
 		}
 		expected := AppendVersionKey(nil, row.Key, row.Timestamp)
+		if row.Space == KeyspaceChange {
+			expected = AppendChangeKey(nil, row.Key, row.Timestamp)
+		}
 		if row.Space == KeyspaceOutcome {
 			nonce := binary.BigEndian.Uint64(encoded[len(encoded)-9:])
 			expected = AppendOutcomeKey(nil, OutcomePeriod(row.Period), row.Key, kv.TransactionID{Deadline: row.Timestamp, Nonce: nonce})
