@@ -130,6 +130,9 @@ func DecodeRowKey(encoded []byte) (RowKey, error) {
 	if periodBytes > 0 {
 		row.Period = uint64(encoded[1])<<32 | uint64(binary.BigEndian.Uint32(encoded[2:]))
 	}
+	if space == KeyspaceChange && ChangePeriod(row.Period) != GetChangePeriod(timestamp) {
+		return RowKey{}, fmt.Errorf("%w: row_key=%x has period=%d, which does not contain its timestamp=%d", ErrCorrupt, encoded, row.Period, timestamp)
+	}
 	return row, nil
 }
 
