@@ -44,7 +44,9 @@ Seeds shorten the pauses to between 20 ms and 2 s, so passes overlap faults, han
 In the first 45 seeds, four failed because a dead node without replicas made the report incomplete. Such a node is now left out.
 Seeds 18000002 and 18000007 of 49d5957e stalled: each retry paused, and then used the horizons from before its pause. Every other retry is now immediate.
 
-The effect on the p99 at 50,000 transfers/s has not been measured.
+The first round after a start read 8 MiB/s, and later ones 2 MiB/s. In profiles of three nodes at 8,000 transfers/s, that round took 4.9 and 7.3% of a node's CPU, mostly in the
+write buffer's iterator, and under a tenth of it in SHA-256. At 100 GB it would last for 3.5 hours after each rolling restart. All rounds now read 2 MiB/s; the upgrade from ffcd78c,
+after which a difference is likely, has its own `parakv verify` step.
 
 Seeds 101, 177 and 229 of 907ddeab reported unchecked routes. The first guess was that incomplete replicas give up every lease. In fact, the route check skipped
 each group with a pending handover, which can wait for its replicas for minutes, and a dead node stretched each attempt to 3 s. It also required groups that placement created meanwhile.

@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// A node reads firstRoundBytesPerSecond of rows, the rate of the scrub, until it has compared
-	// its groups once since its start. It then reads bytesPerSecond.
-	firstRoundBytesPerSecond = 8 << 20
-	bytesPerSecond           = 2 << 20
+	// bytesPerSecond of rows cost a node 1 to 2% of a core. `parakv verify` has no such limit.
+	bytesPerSecond = 2 << 20
 	// roundPause precedes each round.
 	roundPause = 10 * time.Second
 	// Route checks have a longer interval in a large directory, since their cost grows with it.
@@ -27,10 +25,9 @@ const (
 type background struct {
 	maxPause time.Duration
 	// nextRoundAt is zero until the node is ready.
-	nextRoundAt      time.Duration
-	isInRound        bool
-	hasFinishedRound bool
-	remainingGroups  []kv.GroupID
+	nextRoundAt     time.Duration
+	isInRound       bool
+	remainingGroups []kv.GroupID
 	// stalledPasses continue in the next round.
 	stalledPasses map[kv.GroupID]*pass
 
@@ -71,7 +68,7 @@ func (v *Verifier) isAssigned(group kv.GroupID) bool {
 func (v *Verifier) continueRound() {
 	b := &v.background
 	if len(b.remainingGroups) == 0 {
-		b.isInRound, b.hasFinishedRound, b.nextRoundAt = false, true, v.loop.Now+min(roundPause, b.maxPause)
+		b.isInRound, b.nextRoundAt = false, v.loop.Now+min(roundPause, b.maxPause)
 		return
 	}
 	group := b.remainingGroups[0]
@@ -92,15 +89,10 @@ func (v *Verifier) continueRound() {
 // getPagePause gives a pass its share of the rate: the nodes of the other voters run passes too.
 // There is no pause once a replica is known to lack rows, since it probably lacks more.
 func (b *background) getPagePause(p *pass) time.Duration {
-	sharedPageTime := time.Duration(len(p.voters.ids)) * digestPageBytes * time.Second
-	switch {
-	case len(p.verdict.IncompleteReplicas) > 0:
+	if len(p.verdict.IncompleteReplicas) > 0 {
 		return 0
-	case b.hasFinishedRound:
-		return min(sharedPageTime/bytesPerSecond, b.maxPause)
-	default:
-		return min(sharedPageTime/firstRoundBytesPerSecond, b.maxPause)
 	}
+	return min(time.Duration(len(p.voters.ids))*digestPageBytes*time.Second/bytesPerSecond, b.maxPause)
 }
 
 func (v *Verifier) startRouteCheckIfDue() {
