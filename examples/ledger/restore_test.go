@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 )
 
 func (f *fixture) connectForBulk(endpoints []string) *bulk.Cluster {
@@ -26,9 +27,9 @@ func TestRestoredLedgerHasTheSameStatement(t *testing.T) {
 	f.requireCommit(f.PlaceHold(f.ctx, "a", "alice", 50))
 	expected, err := f.GetStatement(f.ctx, "alice")
 	f.requireNoError(err)
-	_, err = backup.Create(f.ctx, f.connectForBulk(f.cluster.Endpoints), directory, backup.CreateOptions{})
+	_, err = backup.Create(f.ctx, f.connectForBulk(f.cluster.Endpoints), objectstore.Directory(directory), backup.CreateOptions{})
 	f.requireNoError(err)
-	saved, err := backup.Verify(f.ctx, directory, 1, nil)
+	saved, err := backup.Verify(f.ctx, objectstore.Directory(directory), 1, nil)
 	f.requireNoError(err)
 	target := f.connectForBulk(startCluster(t).Endpoints)
 	f.requireNoError(saved.Restore(f.ctx, target))

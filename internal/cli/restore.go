@@ -18,40 +18,71 @@ type abandonedRestore struct {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
+		Use:   "restore LOCATION",
 		Short: "Load a backup into a new, empty cluster of any size",
 		Long: `Verify a backup, write it into a new and empty cluster, and compare the result
-with the backup. The cluster refuses other clients until that has succeeded.
-After an interruption, the same command continues.`,
-		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireLocalPaths),
+with the backup. The cluster refuses other clients until that has succeeded, and then
+has the backup's settings. After an interruption, the same command continues.
+LOCATION is a directory or s3://BUCKET/PREFIX. With --part, several processes share
+the work, and the last one opens the cluster.`,
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireBackupLocations),
 	}
 	flags := addBulkFlags(command)
 	flags.addJSONFlag(command)
+	location := addLocationFlags(command)
+	var part backup.Part
+	command.Flags().Var((*partFlag)(&part), "part", "restore only share I of N, beside the processes that restore the others")
+	skipSettings := command.Flags().Bool("skip-settings", false, "keep the cluster's own settings instead of those in the backup")
 	abandon := command.Flags().Bool("abandon", false, "open a cluster whose restore is unfinished, with only the rows written so far")
+	command.MarkFlagsMutuallyExclusive("abandon", "part")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *abandon != (len(arguments) == 0) {
-			return errors.New("pass either the DIRECTORY of a backup or --abandon")
+			return errors.New("pass either the LOCATION of a backup or --abandon")
 		}
-		progress := newProgressDisplay(command.ErrOrStderr())
-		return flags.runWithCluster(command, progress, func(ctx context.Context, cluster *bulk.Cluster) error {
-			if *abandon {
-				id, err := backup.AbandonRestore(ctx, cluster)
-				if err != nil {
-					return err
-				}
-				printSummary(command, flags.dataFlags, abandonedRestore{id}, "Abandoned the restore of backup %v. The cluster may hold only a part of it.", id)
-				return nil
+		if *abandon {
+			return abandonRestore(command, flags)
+		}
+		store, err := location.openStore(arguments[0], flags.timeout)
+		if err != nil {
+			return err
+		}
+		var result backup.RestoreResult
+		err = flags.runWithCluster(command, newProgressDisplay(command.ErrOrStderr()), func(ctx context.Context, cluster *bulk.Cluster) error {
+			source, err := backup.VerifyPart(ctx, store, part, cluster.Parallelism, cluster.OnProgress)
+			if err != nil {
+				return err
 			}
-			source, err := backup.Verify(ctx, arguments[0], flags.parallelism, progress.showBulkProgress)
-			if err == nil {
-				err = source.Restore(ctx, cluster)
+			if *skipSettings {
+				source.Configuration = nil
+			} else if source.Configuration == nil {
+				cluster.ReportWarning(errors.New("the backup has no settings, so the cluster keeps its own"))
 			}
-			if progress.clearProgress(); err != nil {
-				return fmt.Errorf("restore from directory=%q: %w", arguments[0], err)
-			}
-			printSummary(command, flags.dataFlags, source.Manifest, "Restored %s.", formatManifest(source.Manifest))
-			return nil
+			result, err = source.RestorePart(ctx, cluster)
+			return err
 		})
+		switch {
+		case err != nil:
+			return fmt.Errorf("restore from location=%q: %w", arguments[0], err)
+		case len(result.UnfinishedParts) > 0:
+			printSummary(command, flags.dataFlags, result, "Restored part %d of backup %v. The cluster stays closed until parts %v have finished.",
+				part.Number, result.BackupID, result.UnfinishedParts)
+		case part.Count > 1:
+			printSummary(command, flags.dataFlags, result, "Restored part %d of %s. The cluster is open.", part.Number, formatManifest(result.Manifest))
+		default:
+			printSummary(command, flags.dataFlags, result, "Restored %s.", formatManifest(result.Manifest))
+		}
+		return nil
 	}
 	return command
+}
+
+func abandonRestore(command *cobra.Command, flags *bulkFlags) error {
+	return flags.runWithCluster(command, newProgressDisplay(command.ErrOrStderr()), func(ctx context.Context, cluster *bulk.Cluster) error {
+		id, err := backup.AbandonRestore(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		printSummary(command, flags.dataFlags, abandonedRestore{id}, "Abandoned the restore of backup %v. The cluster may hold only a part of it.", id)
+		return nil
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
@@ -88,6 +89,21 @@ func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetResto
 		d.node.SetRestoreAfter(request.ObservedDirectoryVersion, request.RestoreId, request.Closed, hlc.Timestamp(request.MinClusterTime),
 			func() bool { return ctx.Err() != nil }, done)
 	})
+}
+
+func (s *bulkService) RecordRestoreParts(ctx context.Context, request *parakvv1.RecordRestorePartsRequest) (*parakvv1.RecordRestorePartsResponse, error) {
+	response := &parakvv1.RecordRestorePartsResponse{}
+	err := s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
+		parts := directory.RestoreParts{Count: request.PartCount, FinishedMask: request.FinishedPartMask}
+		d.node.RecordRestoreParts(request.RestoreId, parts, func(recorded directory.RestoreParts, failure *parakvv1.Error) {
+			response.FinishedPartMask = recorded.FinishedMask
+			done(failure)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // requireClosedOrEmpty repeats the check of `parakv restore`, because clients may have begun to use

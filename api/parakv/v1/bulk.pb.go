@@ -498,6 +498,114 @@ func (*SetRestoreResponse) Descriptor() ([]byte, []int) {
 	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{8}
 }
 
+type RecordRestorePartsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster must be closed for this restore, unless the call adds nothing.
+	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// From 1 to 64, and the same in all calls of a restore.
+	PartCount uint32 `protobuf:"varint,2,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Bit i says that the rows of the part with index i are written and compared.
+	FinishedPartMask uint64 `protobuf:"fixed64,3,opt,name=finished_part_mask,json=finishedPartMask,proto3" json:"finished_part_mask,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecordRestorePartsRequest) Reset() {
+	*x = RecordRestorePartsRequest{}
+	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRestorePartsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRestorePartsRequest) ProtoMessage() {}
+
+func (x *RecordRestorePartsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRestorePartsRequest.ProtoReflect.Descriptor instead.
+func (*RecordRestorePartsRequest) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecordRestorePartsRequest) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *RecordRestorePartsRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *RecordRestorePartsRequest) GetFinishedPartMask() uint64 {
+	if x != nil {
+		return x.FinishedPartMask
+	}
+	return 0
+}
+
+type RecordRestorePartsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The union of this call and all earlier ones.
+	FinishedPartMask uint64 `protobuf:"fixed64,1,opt,name=finished_part_mask,json=finishedPartMask,proto3" json:"finished_part_mask,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecordRestorePartsResponse) Reset() {
+	*x = RecordRestorePartsResponse{}
+	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRestorePartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRestorePartsResponse) ProtoMessage() {}
+
+func (x *RecordRestorePartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRestorePartsResponse.ProtoReflect.Descriptor instead.
+func (*RecordRestorePartsResponse) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecordRestorePartsResponse) GetFinishedPartMask() uint64 {
+	if x != nil {
+		return x.FinishedPartMask
+	}
+	return 0
+}
+
 var File_parakv_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_bulk_proto_rawDesc = "" +
@@ -533,7 +641,15 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12(\n" +
 	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\x12<\n" +
 	"\x1aobserved_directory_version\x18\x05 \x01(\x04R\x18observedDirectoryVersion\"\x14\n" +
-	"\x12SetRestoreResponse2\xb5\x02\n" +
+	"\x12SetRestoreResponse\"\x87\x01\n" +
+	"\x19RecordRestorePartsRequest\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x02 \x01(\rR\tpartCount\x12,\n" +
+	"\x12finished_part_mask\x18\x03 \x01(\x06R\x10finishedPartMask\"J\n" +
+	"\x1aRecordRestorePartsResponse\x12,\n" +
+	"\x12finished_part_mask\x18\x01 \x01(\x06R\x10finishedPartMask2\x98\x03\n" +
 	"\x04Bulk\x12I\n" +
 	"\n" +
 	"ListRanges\x12\x1c.parakv.v1.ListRangesRequest\x1a\x1d.parakv.v1.ListRangesResponse\x12L\n" +
@@ -541,7 +657,8 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"GetRestore\x12\x1c.parakv.v1.GetRestoreRequest\x1a\x1d.parakv.v1.GetRestoreResponse\x12I\n" +
 	"\n" +
-	"SetRestore\x12\x1c.parakv.v1.SetRestoreRequest\x1a\x1d.parakv.v1.SetRestoreResponseB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
+	"SetRestore\x12\x1c.parakv.v1.SetRestoreRequest\x1a\x1d.parakv.v1.SetRestoreResponse\x12a\n" +
+	"\x12RecordRestoreParts\x12$.parakv.v1.RecordRestorePartsRequest\x1a%.parakv.v1.RecordRestorePartsResponseB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
 
 var (
 	file_parakv_v1_bulk_proto_rawDescOnce sync.Once
@@ -555,33 +672,37 @@ func file_parakv_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_bulk_proto_rawDescData
 }
 
-var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_parakv_v1_bulk_proto_goTypes = []any{
-	(*ListRangesRequest)(nil),   // 0: parakv.v1.ListRangesRequest
-	(*RangeStart)(nil),          // 1: parakv.v1.RangeStart
-	(*ListRangesResponse)(nil),  // 2: parakv.v1.ListRangesResponse
-	(*HoldHistoryRequest)(nil),  // 3: parakv.v1.HoldHistoryRequest
-	(*HoldHistoryResponse)(nil), // 4: parakv.v1.HoldHistoryResponse
-	(*GetRestoreRequest)(nil),   // 5: parakv.v1.GetRestoreRequest
-	(*GetRestoreResponse)(nil),  // 6: parakv.v1.GetRestoreResponse
-	(*SetRestoreRequest)(nil),   // 7: parakv.v1.SetRestoreRequest
-	(*SetRestoreResponse)(nil),  // 8: parakv.v1.SetRestoreResponse
+	(*ListRangesRequest)(nil),          // 0: parakv.v1.ListRangesRequest
+	(*RangeStart)(nil),                 // 1: parakv.v1.RangeStart
+	(*ListRangesResponse)(nil),         // 2: parakv.v1.ListRangesResponse
+	(*HoldHistoryRequest)(nil),         // 3: parakv.v1.HoldHistoryRequest
+	(*HoldHistoryResponse)(nil),        // 4: parakv.v1.HoldHistoryResponse
+	(*GetRestoreRequest)(nil),          // 5: parakv.v1.GetRestoreRequest
+	(*GetRestoreResponse)(nil),         // 6: parakv.v1.GetRestoreResponse
+	(*SetRestoreRequest)(nil),          // 7: parakv.v1.SetRestoreRequest
+	(*SetRestoreResponse)(nil),         // 8: parakv.v1.SetRestoreResponse
+	(*RecordRestorePartsRequest)(nil),  // 9: parakv.v1.RecordRestorePartsRequest
+	(*RecordRestorePartsResponse)(nil), // 10: parakv.v1.RecordRestorePartsResponse
 }
 var file_parakv_v1_bulk_proto_depIdxs = []int32{
-	1, // 0: parakv.v1.ListRangesResponse.ranges:type_name -> parakv.v1.RangeStart
-	0, // 1: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
-	3, // 2: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
-	5, // 3: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
-	7, // 4: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
-	2, // 5: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
-	4, // 6: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
-	6, // 7: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
-	8, // 8: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1,  // 0: parakv.v1.ListRangesResponse.ranges:type_name -> parakv.v1.RangeStart
+	0,  // 1: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
+	3,  // 2: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
+	5,  // 3: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
+	7,  // 4: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
+	9,  // 5: parakv.v1.Bulk.RecordRestoreParts:input_type -> parakv.v1.RecordRestorePartsRequest
+	2,  // 6: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
+	4,  // 7: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
+	6,  // 8: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
+	8,  // 9: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
+	10, // 10: parakv.v1.Bulk.RecordRestoreParts:output_type -> parakv.v1.RecordRestorePartsResponse
+	6,  // [6:11] is the sub-list for method output_type
+	1,  // [1:6] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_bulk_proto_init() }
@@ -595,7 +716,7 @@ func file_parakv_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_bulk_proto_rawDesc), len(file_parakv_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Bulk_ListRanges_FullMethodName  = "/parakv.v1.Bulk/ListRanges"
-	Bulk_HoldHistory_FullMethodName = "/parakv.v1.Bulk/HoldHistory"
-	Bulk_GetRestore_FullMethodName  = "/parakv.v1.Bulk/GetRestore"
-	Bulk_SetRestore_FullMethodName  = "/parakv.v1.Bulk/SetRestore"
+	Bulk_ListRanges_FullMethodName         = "/parakv.v1.Bulk/ListRanges"
+	Bulk_HoldHistory_FullMethodName        = "/parakv.v1.Bulk/HoldHistory"
+	Bulk_GetRestore_FullMethodName         = "/parakv.v1.Bulk/GetRestore"
+	Bulk_SetRestore_FullMethodName         = "/parakv.v1.Bulk/SetRestore"
+	Bulk_RecordRestoreParts_FullMethodName = "/parakv.v1.Bulk/RecordRestoreParts"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -41,6 +42,8 @@ type BulkClient interface {
 	GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*GetRestoreResponse, error)
 	// SetRestore closes an empty cluster for a restore, or opens it again.
 	SetRestore(ctx context.Context, in *SetRestoreRequest, opts ...grpc.CallOption) (*SetRestoreResponse, error)
+	// RecordRestoreParts keeps the progress of a restore that several processes share.
+	RecordRestoreParts(ctx context.Context, in *RecordRestorePartsRequest, opts ...grpc.CallOption) (*RecordRestorePartsResponse, error)
 }
 
 type bulkClient struct {
@@ -91,6 +94,16 @@ func (c *bulkClient) SetRestore(ctx context.Context, in *SetRestoreRequest, opts
 	return out, nil
 }
 
+func (c *bulkClient) RecordRestoreParts(ctx context.Context, in *RecordRestorePartsRequest, opts ...grpc.CallOption) (*RecordRestorePartsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordRestorePartsResponse)
+	err := c.cc.Invoke(ctx, Bulk_RecordRestoreParts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -107,6 +120,8 @@ type BulkServer interface {
 	GetRestore(context.Context, *GetRestoreRequest) (*GetRestoreResponse, error)
 	// SetRestore closes an empty cluster for a restore, or opens it again.
 	SetRestore(context.Context, *SetRestoreRequest) (*SetRestoreResponse, error)
+	// RecordRestoreParts keeps the progress of a restore that several processes share.
+	RecordRestoreParts(context.Context, *RecordRestorePartsRequest) (*RecordRestorePartsResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -128,6 +143,9 @@ func (UnimplementedBulkServer) GetRestore(context.Context, *GetRestoreRequest) (
 }
 func (UnimplementedBulkServer) SetRestore(context.Context, *SetRestoreRequest) (*SetRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRestore not implemented")
+}
+func (UnimplementedBulkServer) RecordRestoreParts(context.Context, *RecordRestorePartsRequest) (*RecordRestorePartsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordRestoreParts not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -222,6 +240,24 @@ func _Bulk_SetRestore_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_RecordRestoreParts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordRestorePartsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).RecordRestoreParts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_RecordRestoreParts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).RecordRestoreParts(ctx, req.(*RecordRestorePartsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -244,6 +280,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRestore",
 			Handler:    _Bulk_SetRestore_Handler,
+		},
+		{
+			MethodName: "RecordRestoreParts",
+			Handler:    _Bulk_RecordRestoreParts_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

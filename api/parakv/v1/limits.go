@@ -51,6 +51,8 @@ const (
 	MaxTimeout = 5 * time.Minute
 	// MaxHistoryHold limits the time from a Bulk.HoldHistory call to the expiry of its hold.
 	MaxHistoryHold = 24 * time.Hour
+	// MaxRestorePartCount is the number of bits in RecordRestorePartsRequest.finished_part_mask.
+	MaxRestorePartCount = 64
 )
 
 // minClusterClockPercent is the slowest that cluster time advances, relative to a monotonic clock.

@@ -17,6 +17,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -104,9 +105,9 @@ func (c testCluster) runUntil(stage string, rowCount int64, job func(context.Con
 
 func (c testCluster) createBackup(directory string) *Source {
 	c.t.Helper()
-	_, err := Create(c.t.Context(), c.Cluster, directory, smallFiles)
+	_, err := Create(c.t.Context(), c.Cluster, objectstore.Directory(directory), smallFiles)
 	testcheck.RequireNoError(c.t, err)
-	source, err := Verify(c.t.Context(), directory, 2, nil)
+	source, err := Verify(c.t.Context(), objectstore.Directory(directory), 2, nil)
 	testcheck.RequireNoError(c.t, err)
 	return source
 }
@@ -114,7 +115,7 @@ func (c testCluster) createBackup(directory string) *Source {
 func (c testCluster) interruptBackup(directory string, rowCount int64, options CreateOptions) {
 	c.t.Helper()
 	c.runUntil("backing up", rowCount, func(ctx context.Context) error {
-		_, err := Create(ctx, c.Cluster, directory, options)
+		_, err := Create(ctx, c.Cluster, objectstore.Directory(directory), options)
 		return err
 	})
 }
@@ -160,9 +161,9 @@ func TestBackupRestoresRowsAtTheSizeLimitsIntoAnotherLayout(t *testing.T) {
 	}
 	source.putRows(rows)
 	directory := t.TempDir()
-	_, err := Create(t.Context(), source.Cluster, directory, CreateOptions{})
+	_, err := Create(t.Context(), source.Cluster, objectstore.Directory(directory), CreateOptions{})
 	testcheck.RequireNoError(t, err)
-	saved, err := Verify(t.Context(), directory, 2, nil)
+	saved, err := Verify(t.Context(), objectstore.Directory(directory), 2, nil)
 	testcheck.RequireNoError(t, err)
 	target := startCluster(t, servertest.Options{RangeCount: 200, GroupCount: 200})
 	for range 2 {
@@ -178,7 +179,7 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 	unheld, err := source.DB.OpenSnapshot(t.Context(), nil)
 	testcheck.RequireNoError(t, err)
 	source.interruptBackup(directory, 1000, smallFiles)
-	_, err = Verify(t.Context(), directory, 2, nil)
+	_, err = Verify(t.Context(), objectstore.Directory(directory), 2, nil)
 	testcheck.CheckErrorText(t, err, "the backup is incomplete")
 
 	changed := map[string]string{"new": "row"}
@@ -191,17 +192,15 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 	// A power loss may leave a hole in the numbers, and a disk may damage a file.
 	testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, getDataFileName(1))))
 	testcheck.RequireNoError(t, os.Truncate(filepath.Join(directory, getDataFileName(2)), 20))
-	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, "rows-999"+temporarySuffix), nil, 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, getDataFileName(3)+".1"+objectstore.TemporarySuffix), nil, 0o600))
 	kept, err := os.Stat(filepath.Join(directory, getDataFileName(3)))
 	testcheck.RequireNoError(t, err)
 	source.interruptBackup(directory, 2500, smallFiles)
 	saved := source.createBackup(directory)
-	if renamed, err := os.Stat(filepath.Join(directory, getDataFileName(1))); err != nil || !os.SameFile(kept, renamed) {
+	if current, err := os.Stat(filepath.Join(directory, getDataFileName(3))); err != nil || !os.SameFile(kept, current) {
 		t.Errorf("the first whole file was not kept: %v", err)
 	}
-	if entries, err := os.ReadDir(directory); err != nil || len(entries) != saved.FileCount+1 {
-		t.Errorf("the directory has %d entries, expected file_count=%d and the manifest: %v", len(entries), saved.FileCount, err)
-	}
+	checkOnlyBackupFiles(t, objectstore.Directory(directory))
 	// The finished backup has released its hold.
 	source.waitUntilExpired(saved.SnapshotTimestamp)
 
@@ -215,25 +214,21 @@ func TestBackupRejectsADirectoryThatItCannotFinish(t *testing.T) {
 	source.putRows(makeRandomRows(2000))
 	checkRejection := func(cluster testCluster, directory, expected string) {
 		t.Helper()
-		_, err := Create(t.Context(), cluster.Cluster, directory, smallFiles)
+		_, err := Create(t.Context(), cluster.Cluster, objectstore.Directory(directory), smallFiles)
 		testcheck.CheckErrorText(t, err, expected)
 	}
 	incomplete, complete, unrelated := t.TempDir(), t.TempDir(), t.TempDir()
 	source.interruptBackup(incomplete, 500, CreateOptions{ResumeWindow: time.Second})
 	checkRejection(other, incomplete, "holds an incomplete backup of cluster_id=")
-	manifest, err := readManifest(incomplete)
+	manifest, _, err := readManifest(t.Context(), objectstore.Directory(incomplete))
 	testcheck.RequireNoError(t, err)
 	source.waitUntilExpired(manifest.SnapshotTimestamp)
-	checkRejection(source, incomplete, "start again in an empty directory")
+	checkRejection(source, incomplete, "start again in an empty location")
 
 	source.createBackup(complete)
 	checkRejection(source, complete, "already holds the complete backup")
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(unrelated, "notes"), nil, 0o600))
 	checkRejection(source, unrelated, "is not empty")
-	lock, err := lockDirectory(unrelated)
-	testcheck.RequireNoError(t, err)
-	defer lock.Close()
-	checkRejection(source, unrelated, "another backup may be writing to it")
 }
 
 func TestRestoreRejectsAClusterWithRowsAndLeavesItOpen(t *testing.T) {

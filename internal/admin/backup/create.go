@@ -5,218 +5,232 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
+	"slices"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 const (
 	// DefaultResumeWindow is the default of CreateOptions.ResumeWindow.
 	DefaultResumeWindow = time.Hour
-	defaultFileBytes    = 64 << 20
-	// partsPerWorker evens out the work if the ranges differ in size.
-	partsPerWorker = 4
+	// defaultFileBytes is small, because each worker keeps its file in memory.
+	defaultFileBytes    = 16 << 20
+	defaultLeaseTimeout = 5 * time.Second
 )
-
-// errFileFull ends the read of a span.
-var errFileFull = errors.New("the data file is full")
 
 // CreateOptions configures Create. A zero field is the default.
 type CreateOptions struct {
+	// Timestamp is that of the snapshot. The default is the start of the first command.
+	Timestamp client.Timestamp
+	// Part is the share of this process. The default is every part that is unfinished.
+	Part Part
 	// ResumeWindow is how long the snapshot stays readable after an interruption.
 	ResumeWindow time.Duration
 	// FileBytes of keys and values end a data file. An interruption loses the files in progress.
 	FileBytes int64
+	// LeaseTimeout is how long a command waits for a sign of life from the previous writer of its part.
+	LeaseTimeout time.Duration
 }
 
-// CreateResult describes a complete backup.
+// CreateResult describes a backup after one command has done its share.
 type CreateResult struct {
 	Manifest
-	// IsResumed is set if the snapshot is that of an earlier, interrupted run.
+	// IsResumed is set if the snapshot is that of an earlier command.
 	IsResumed bool `json:"resumed"`
+	// UnfinishedParts is empty if the backup is complete.
+	UnfinishedParts []int `json:"unfinished_parts,omitempty"`
 }
 
 // creation is one run of Create.
 type creation struct {
 	CreateOptions
-	cluster   *bulk.Cluster
-	directory *os.File
-	manifest  Manifest
-	snapshot  *client.Snapshot
-	// ranges is the unit of progress.
-	ranges  *bulk.Ranges
-	tracker *bulk.Tracker
-
-	temporaryFileCount atomic.Int64
-	// mutex guards files, whose names are numbered consecutively.
-	mutex sync.Mutex
-	files []dataFile
+	cluster  *bulk.Cluster
+	store    objectstore.Store
+	manifest storedManifest
+	// newBackupID is used if the store has no backup.
+	newBackupID ID
 }
 
-// Create writes a snapshot to a new or empty directory, or finishes the backup of
-// the same cluster that was interrupted there.
-func Create(ctx context.Context, cluster *bulk.Cluster, path string, options CreateOptions) (CreateResult, error) {
-	options.ResumeWindow, options.FileBytes = cmp.Or(options.ResumeWindow, DefaultResumeWindow), cmp.Or(options.FileBytes, defaultFileBytes)
-	directory, err := lockDirectory(path)
+// Create writes a snapshot to an empty store, or continues the backup of the same
+// cluster that is incomplete there. The command that finishes the last part completes the backup.
+func Create(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store, options CreateOptions) (_ CreateResult, err error) {
+	options.ResumeWindow = cmp.Or(options.ResumeWindow, DefaultResumeWindow)
+	options.FileBytes = cmp.Or(options.FileBytes, defaultFileBytes)
+	options.LeaseTimeout = cmp.Or(options.LeaseTimeout, defaultLeaseTimeout)
+	c := &creation{CreateOptions: options, cluster: cluster, store: store, newBackupID: ID(max(rand.Uint64(), 1))}
+	c.manifest, err = updateManifest(ctx, store, func(manifest *storedManifest) (bool, error) { return c.openManifest(ctx, manifest) })
 	if err != nil {
 		return CreateResult{}, err
 	}
-	defer directory.Close()
-	c := &creation{CreateOptions: options, cluster: cluster, directory: directory, ranges: cluster.GetRanges(ctx)}
-	isResumed, err := c.openManifest(ctx)
-	if err != nil {
-		return CreateResult{}, err
-	}
-	if err = c.completeBackup(ctx); errors.Is(err, client.ErrHistoryExpired) {
-		err = fmt.Errorf("the snapshot of this incomplete backup is no longer readable; start again in an empty directory: %w", err)
-	} else if err != nil {
+	err = c.writeParts(ctx)
+	switch {
+	case errors.Is(err, client.ErrHistoryExpired):
+		err = fmt.Errorf("the snapshot of this incomplete backup is no longer readable; start again in an empty location: %w", err)
+	case err != nil && !errors.Is(err, objectstore.ErrLeaseHeld) && !errors.Is(err, objectstore.ErrLeaseLost):
 		err = fmt.Errorf("%w; the backup is incomplete, and the same command continues it within --resume-window=%v", err, c.ResumeWindow)
 	}
-	return CreateResult{Manifest: c.manifest, IsResumed: isResumed}, err
+	return CreateResult{Manifest: c.manifest.Manifest, IsResumed: c.manifest.BackupID != c.newBackupID, UnfinishedParts: c.manifest.listUnfinishedParts()}, err
 }
 
-// openManifest reads the manifest of an interrupted backup, or starts a new one.
-func (c *creation) openManifest(ctx context.Context) (isResumed bool, err error) {
-	switch c.manifest, err = readManifest(c.directory.Name()); {
-	case errors.Is(err, fs.ErrNotExist):
-		return false, c.startBackup(ctx)
-	case err != nil:
-		return false, err
-	case c.manifest.IsComplete:
-		return false, fmt.Errorf("the directory already holds the complete backup with %v; choose an empty directory", c.manifest.Identity)
-	case c.manifest.ClusterID != ID(c.cluster.ID):
-		return false, fmt.Errorf("the directory holds an incomplete backup of cluster_id=%v, but the endpoints are in cluster_id=%v", c.manifest.ClusterID, ID(c.cluster.ID))
+// openManifest checks that this command can continue the backup, or starts one.
+func (c *creation) openManifest(ctx context.Context, manifest *storedManifest) (isChanged bool, err error) {
+	switch {
+	case manifest.BackupID == 0:
+		manifest.Identity, err = c.startBackup(ctx)
+		if err != nil {
+			return false, err
+		}
+	case manifest.IsComplete:
+		return false, fmt.Errorf("the location already holds the complete backup with %v; choose an empty location", manifest.Identity)
+	case manifest.ClusterID != ID(c.cluster.ID):
+		return false, fmt.Errorf("the location holds an incomplete backup of cluster_id=%v, but the endpoints are in cluster_id=%v", manifest.ClusterID, ID(c.cluster.ID))
+	case c.Timestamp != 0 && c.Timestamp != manifest.SnapshotTimestamp:
+		return false, fmt.Errorf("the location holds an incomplete backup with snapshot_timestamp=%d, but --at=%d", manifest.SnapshotTimestamp, c.Timestamp)
+	case manifest.FormatVersion != formatVersion:
+		// The files of an earlier version count as damaged, and their spans are read again.
+	case c.Part.Count != 0 && c.Part.Count != len(manifest.Parts):
+		return false, fmt.Errorf("the location holds an incomplete backup with part_count=%d, but --part=%d/%d", len(manifest.Parts), c.Part.Number, c.Part.Count)
+	default:
+		return false, nil
 	}
-	// adoptFiles then removes the files of an earlier version, and their spans are read again.
-	c.manifest.FormatVersion = formatVersion
-	return true, nil
+	manifest.FormatVersion, manifest.Parts = formatVersion, make([]storedPart, max(c.Part.Count, 1))
+	if !c.Part.isWhole() {
+		for _, span := range c.cluster.GetRanges(ctx).SplitSpan(kv.Span{}, spansPerPart*c.Part.Count)[1:] {
+			manifest.Boundaries = append(manifest.Boundaries, span.Start)
+		}
+	}
+	manifest.Configuration, err = readConfiguration(ctx, c.cluster)
+	if err != nil && ctx.Err() == nil {
+		// The rows of a cluster that is failing matter more.
+		c.cluster.ReportWarning(fmt.Errorf("the backup will lack the cluster's settings: %w", err))
+	}
+	return true, ctx.Err()
 }
 
-func (c *creation) startBackup(ctx context.Context) error {
-	names, err := c.directory.Readdirnames(2)
-	if err != nil && !errors.Is(err, io.EOF) {
+func (c *creation) startBackup(ctx context.Context) (Identity, error) {
+	names, err := c.store.ListObjects(ctx)
+	if err != nil {
+		return Identity{}, err
+	}
+	if slices.Contains(names, manifestName) {
+		// Another process has just started the backup.
+		return Identity{}, objectstore.ErrConflict
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, manifestName) || !strings.HasSuffix(name, objectstore.TemporarySuffix) {
+			return Identity{}, fmt.Errorf("the location is not empty: it has file=%q and no %s", name, manifestName)
+		}
+	}
+	timestamp, err := c.chooseTimestamp(ctx)
+	return Identity{BackupID: c.newBackupID, ClusterID: ID(c.cluster.ID), SnapshotTimestamp: timestamp}, err
+}
+
+// chooseTimestamp refuses an unreadable Timestamp before the store is changed.
+func (c *creation) chooseTimestamp(ctx context.Context) (client.Timestamp, error) {
+	snapshot, err := c.cluster.DB.OpenSnapshot(ctx, nil)
+	if err != nil {
+		return 0, fmt.Errorf("open a snapshot: %w", err)
+	}
+	if c.Timestamp == 0 {
+		return snapshot.GetTimestamp(), nil
+	}
+	if now := snapshot.GetTimestamp(); c.Timestamp > now {
+		return 0, fmt.Errorf("--at=%d is %v in the future, at cluster_time=%d", c.Timestamp, c.Timestamp.ToTime().Sub(now.ToTime()), now)
+	}
+	snapshot, err = c.cluster.DB.OpenSnapshotAt(c.Timestamp)
+	if err == nil {
+		_, err = snapshot.Get(ctx, []byte{0})
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read at --at=%d: %w", c.Timestamp, err)
+	}
+	return c.Timestamp, nil
+}
+
+// writeParts writes the unfinished parts of this command, one after another.
+func (c *creation) writeParts(ctx context.Context) error {
+	for index := range c.manifest.Parts {
+		if c.Part.ownsIndex(index) && !c.manifest.Parts[index].IsComplete {
+			if err := c.writePart(ctx, Part{Number: index + 1, Count: len(c.manifest.Parts)}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *creation) writePart(ctx context.Context, part Part) error {
+	lease, leased, err := objectstore.AcquireLease(ctx, c.store, getLeaseName(part), c.LeaseTimeout)
+	if err != nil {
+		return err
+	}
+	defer lease.Release(ctx)
+	// All parts renew the same hold.
+	hold, err := c.cluster.HoldHistory(leased, uint64(c.manifest.BackupID), c.manifest.SnapshotTimestamp, c.ResumeWindow)
+	if err != nil {
+		return cmp.Or(context.Cause(leased), err)
+	}
+	writer := &partWriter{creation: c, part: part}
+	err = writer.writeFiles(leased)
+	// No renewal may follow the release by the last part.
+	hold.StopRenewals()
+	if err != nil {
+		return cmp.Or(context.Cause(leased), err)
+	}
+	if err := c.recordPart(ctx, part, makeStoredPart(writer.files, part.Count)); err != nil {
+		return err
+	}
+	if c.manifest.IsComplete {
+		hold.Release(ctx)
+	}
+	if err := c.deleteUnusedFiles(ctx, part); err != nil {
+		c.cluster.ReportWarning(fmt.Errorf("unused files of an interrupted command remain: %w", err))
+	}
+	return nil
+}
+
+func getLeaseName(part Part) string { return fmt.Sprintf("part-%d.lease", part.Number) }
+
+// recordPart keeps the first result of a part. Any other has the same rows.
+func (c *creation) recordPart(ctx context.Context, part Part, result storedPart) error {
+	updated, err := updateManifest(ctx, c.store, func(manifest *storedManifest) (bool, error) {
+		if manifest.Identity != c.manifest.Identity || len(manifest.Parts) != part.Count {
+			return false, fmt.Errorf("%w: file=%s was deleted or replaced", objectstore.ErrLeaseLost, manifestName)
+		}
+		if manifest.Parts[part.Number-1].IsComplete {
+			return false, nil
+		}
+		manifest.Parts[part.Number-1] = result
+		manifest.Manifest = manifest.summarizeParts()
+		return true, nil
+	})
+	if err == nil {
+		c.manifest = updated
+	}
+	return err
+}
+
+// deleteUnusedFiles runs only once the part is complete. Before that, a process that
+// has lost its lease unnoticed could delete a file that its successor keeps.
+func (c *creation) deleteUnusedFiles(ctx context.Context, part Part) error {
+	names, err := c.store.ListObjects(ctx)
+	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if name != manifestName+temporarySuffix {
-			return fmt.Errorf("the directory is not empty: it has file=%q and no %s", name, manifestName)
+		number := parseFileNumber(name)
+		if number == 0 || !part.ownsIndex(number-1) || (name == getDataFileName(number) && c.manifest.Parts[part.Number-1].hasFile(number)) {
+			continue
 		}
-	}
-	snapshot, err := c.cluster.DB.OpenSnapshot(ctx, nil)
-	if err != nil {
-		return fmt.Errorf("open a snapshot: %w", err)
-	}
-	c.manifest = Manifest{Identity: Identity{
-		FormatVersion: formatVersion, BackupID: ID(max(rand.Uint64(), 1)), ClusterID: ID(c.cluster.ID), SnapshotTimestamp: snapshot.GetTimestamp(),
-	}}
-	return writeManifest(c.directory, c.manifest)
-}
-
-func (c *creation) completeBackup(ctx context.Context) (err error) {
-	if c.snapshot, err = c.cluster.DB.OpenSnapshotAt(c.manifest.SnapshotTimestamp); err != nil {
-		return err
-	}
-	hold, err := c.cluster.HoldHistory(ctx, uint64(c.manifest.BackupID), c.manifest.SnapshotTimestamp, c.ResumeWindow)
-	if err != nil {
-		return err
-	}
-	defer hold.StopRenewals()
-	c.tracker = bulk.NewTracker("backing up", c.ranges.CountEndingRanges(kv.Span{}), c.cluster.OnProgress)
-	if err := c.adoptFiles(ctx); err != nil {
-		return err
-	}
-	gaps, err := listGaps(c.files)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(c.writeSpans(ctx, gaps), checkCoverage(c.files)); err != nil {
-		return err
-	}
-	c.manifest.IsComplete, c.manifest.FileCount, c.manifest.Totals = true, len(c.files), c.tracker.GetTotals()
-	if err := writeManifest(c.directory, c.manifest); err != nil {
-		return err
-	}
-	hold.Release(ctx)
-	return nil
-}
-
-// writeSpans writes data files for spans. What remains of a span after a full
-// file is halved by the current ranges, so the work spreads to where the data is.
-func (c *creation) writeSpans(ctx context.Context, spans []kv.Span) error {
-	group, ctx := errgroup.WithContext(ctx)
-	workers := semaphore.NewWeighted(int64(c.cluster.Parallelism))
-	var startParts func(span kv.Span, partCount int)
-	startParts = func(span kv.Span, partCount int) {
-		for _, part := range c.cluster.GetRanges(ctx).SplitSpan(span, partCount) {
-			group.Go(func() error {
-				if err := workers.Acquire(ctx, 1); err != nil {
-					return err
-				}
-				defer workers.Release(1)
-				end, err := c.writeFile(ctx, part)
-				if err == nil && string(end) != string(part.End) {
-					startParts(kv.Span{Start: end, End: part.End}, 2)
-				}
-				return err
-			})
-		}
-	}
-	for _, span := range spans {
-		startParts(span, max(1, partsPerWorker*c.cluster.Parallelism/len(spans)))
-	}
-	return group.Wait()
-}
-
-// writeFile writes one data file from the start of span, and returns its end.
-func (c *creation) writeFile(ctx context.Context, span kv.Span) (end []byte, err error) {
-	file := dataFile{name: fmt.Sprintf("rows-%d%s", c.temporaryFileCount.Add(1), temporarySuffix), span: span}
-	if err := writeSyncedFile(c.getPath(file.name), func(output io.Writer) error {
-		writer := newDataFileWriter(output, c.manifest.Identity, span.Start)
-		if err := c.cluster.ReadSpan(ctx, c.snapshot, span, func(page bulk.Page) error {
-			for _, row := range page.Rows {
-				if err := writer.appendRow(bulk.Row{Key: row.Key, Value: row.Value, CommitTimestamp: row.CommitTimestamp}); err != nil {
-					return err
-				}
-			}
-			c.tracker.AddProgress(page.Totals, c.ranges.CountEndingRanges(page.Span))
-			file.span.End = page.Span.End
-			if file.AddTotals(page.Totals); file.ByteCount >= c.FileBytes {
-				return errFileFull
-			}
-			return nil
-		}); err != nil && !errors.Is(err, errFileFull) {
+		if err := c.store.DeleteObject(ctx, name); err != nil {
 			return err
 		}
-		return writer.finishFile(file.span.End)
-	}); err != nil {
-		return nil, err
 	}
-	return file.span.End, c.addFile(file)
-}
-
-// addFile gives a whole file the next number.
-func (c *creation) addFile(file dataFile) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	name := getDataFileName(len(c.files) + 1)
-	if err := os.Rename(c.getPath(file.name), c.getPath(name)); err != nil {
-		return err
-	}
-	file.name = name
-	c.files = append(c.files, file)
 	return nil
 }
-
-func (c *creation) getPath(name string) string { return filepath.Join(c.directory.Name(), name) }

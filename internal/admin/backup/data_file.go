@@ -2,29 +2,31 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"path/filepath"
+	"io/fs"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// A data file is dataFileMagic, one byte of formatVersion, and frames of adjacent
-// blocks. A frame is the length and the CRC-32C of its payload, in 4 little-endian
-// bytes each, and the payload: one block, compressed with Zstandard.
+// A data file is dataFileMagic, one byte of formatVersion, the file's number in 8 bytes,
+// and frames of adjacent blocks. A frame is the length and the CRC-32C of its payload, in
+// 4 bytes each, and the payload: one block, compressed with Zstandard. Integers are little-endian.
 const (
 	dataFileMagic    = "parakv-backup\n"
 	frameHeaderBytes = 8
-	dataFilePattern  = "rows-*.data"
+	fileNumberBytes  = 8
 )
 
 // errDamaged marks the errors that come from the content of a file, not from I/O.
@@ -43,52 +45,69 @@ var (
 	})
 )
 
-// getDataFileName takes a number from 1 to Manifest.FileCount.
 func getDataFileName(number int) string { return fmt.Sprintf("rows-%06d.data", number) }
+
+// parseFileNumber returns the number of a data file or of its unfinished write, and otherwise zero.
+func parseFileNumber(name string) (number int) {
+	if _, err := fmt.Sscanf(name, "rows-%d.data", &number); err != nil || number < 0 {
+		return 0
+	}
+	return number
+}
+
+func makeFileHeader() []byte {
+	return binary.LittleEndian.AppendUint64(append([]byte(dataFileMagic), formatVersion), 0)
+}
+
+// setFileNumber binds the content of a file to its name. A process that reads only some
+// of the files then notices if one is a copy of another.
+func setFileNumber(content []byte, number int) {
+	binary.LittleEndian.PutUint64(content[len(dataFileMagic)+1:], uint64(number))
+}
 
 // dataFile summarizes one file.
 type dataFile struct {
-	name string
-	span kv.Span
+	number int
+	span   kv.Span
 	bulk.Totals
 }
 
 // dataFileWriter turns rows in key order into blocks.
 type dataFileWriter struct {
-	output io.Writer
+	// content is the file so far.
+	content []byte
 	// next collects the rows of the next block.
 	next      block
 	nextBytes int
-	// frame starts with the file's header before the first block.
-	encoded, frame []byte
+	encoded   []byte
 }
 
-func newDataFileWriter(output io.Writer, identity Identity, start []byte) *dataFileWriter {
-	return &dataFileWriter{output: output, next: block{Identity: identity, span: kv.Span{Start: start}}, frame: append([]byte(dataFileMagic), formatVersion)}
+// startFile reuses the buffers of the previous file.
+func (w *dataFileWriter) startFile(identity Identity, start []byte) {
+	w.content = append(w.content[:0], makeFileHeader()...)
+	w.next, w.nextBytes = block{Identity: identity, span: kv.Span{Start: start}, rows: w.next.rows[:0]}, 0
 }
 
-// appendRow keeps row until its block is written.
-func (w *dataFileWriter) appendRow(row bulk.Row) error {
+// appendRow keeps row until its block is encoded.
+func (w *dataFileWriter) appendRow(row bulk.Row) {
 	if w.nextBytes >= targetBlockBytes || len(w.next.rows) == maxBlockRowCount {
-		if err := w.writeBlock(row.Key, false); err != nil {
-			return err
-		}
+		w.appendBlock(row.Key, false)
 	}
 	w.next.rows, w.nextBytes = append(w.next.rows, row), w.nextBytes+row.CountBytes()
-	return nil
 }
 
-// finishFile declares that the file has all rows below end.
-func (w *dataFileWriter) finishFile(end []byte) error { return w.writeBlock(end, true) }
+// finishFile declares that the file has all rows below end. The content is valid until startFile.
+func (w *dataFileWriter) finishFile(end []byte) (content []byte) {
+	w.appendBlock(end, true)
+	return w.content
+}
 
-func (w *dataFileWriter) writeBlock(end []byte, isLast bool) error {
+func (w *dataFileWriter) appendBlock(end []byte, isLast bool) {
 	w.next.span.End, w.next.isLast = end, isLast
 	w.encoded = codec.Append(w.encoded[:0], &w.next)
-	w.frame = appendFrame(w.frame, w.encoded)
-	_, err := w.output.Write(w.frame)
+	w.content = appendFrame(w.content, w.encoded)
 	clear(w.next.rows)
-	w.next.span.Start, w.next.rows, w.nextBytes, w.frame = end, w.next.rows[:0], 0, w.frame[:0]
-	return err
+	w.next.span.Start, w.next.rows, w.nextBytes = end, w.next.rows[:0], 0
 }
 
 func appendFrame(buffer, encodedBlock []byte) []byte {
@@ -105,18 +124,20 @@ func writeFrameHeader(frame []byte) {
 }
 
 // readDataFile checks a file and visits its blocks. A block is valid only during the visit.
-func readDataFile(directory, name string, identity Identity, visit func(*block) error) (dataFile, error) {
-	file, err := openRegularFile(filepath.Join(directory, name))
-	if err != nil {
+func readDataFile(ctx context.Context, store objectstore.Store, number int, identity Identity, visit func(*block) error) (dataFile, error) {
+	file, err := store.OpenObject(ctx, getDataFileName(number))
+	if errors.Is(err, fs.ErrNotExist) {
 		return dataFile{}, fmt.Errorf("the backup lacks a data file: %w", err)
+	} else if err != nil {
+		return dataFile{}, err
 	}
 	defer file.Close()
-	return decodeDataFile(file, name, identity, visit)
+	return decodeDataFile(file, number, identity, visit)
 }
 
-func decodeDataFile(input io.Reader, name string, identity Identity, visit func(*block) error) (dataFile, error) {
-	reader, summary := dataFileReader{input: input}, dataFile{name: name}
-	if err := reader.readHeader(identity.FormatVersion); err != nil {
+func decodeDataFile(input io.Reader, number int, identity Identity, visit func(*block) error) (dataFile, error) {
+	reader, summary, name := dataFileReader{input: input}, dataFile{number: number}, getDataFileName(number)
+	if err := reader.readHeader(identity, number); err != nil {
 		return summary, fmt.Errorf("file=%s: %w", name, err)
 	}
 	for b, isFirst := (&block{Identity: identity}), true; !b.isLast; isFirst = false {
@@ -162,15 +183,24 @@ func (r *dataFileReader) readBytes(byteCount int) ([]byte, error) {
 	return r.buffer, err
 }
 
-func (r *dataFileReader) readHeader(expectedVersion int) error {
+func (r *dataFileReader) readHeader(identity Identity, expectedNumber int) error {
 	header, err := r.readBytes(len(dataFileMagic) + 1)
 	switch {
 	case err != nil:
 		return err
 	case !bytes.HasPrefix(header, []byte(dataFileMagic)):
 		return fmt.Errorf("%w: it is not a data file of a parakv backup", errDamaged)
-	case int(header[len(dataFileMagic)]) != expectedVersion:
-		return fmt.Errorf("%w: it has format_version=%d, expected %d", errDamaged, header[len(dataFileMagic)], expectedVersion)
+	case int(header[len(dataFileMagic)]) != identity.FormatVersion:
+		return fmt.Errorf("%w: it has format_version=%d, expected %d", errDamaged, header[len(dataFileMagic)], identity.FormatVersion)
+	case !identity.hasParts():
+		return nil
+	}
+	header, err = r.readBytes(fileNumberBytes)
+	if err != nil {
+		return err
+	}
+	if number := binary.LittleEndian.Uint64(header); number != uint64(expectedNumber) {
+		return fmt.Errorf("%w: it has file_number=%d, expected %d", errDamaged, number, expectedNumber)
 	}
 	return nil
 }

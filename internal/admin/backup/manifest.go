@@ -1,28 +1,35 @@
 package backup
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"io"
+	"hash/crc32"
 	"io/fs"
-	"os"
-	"path/filepath"
+	"math/rand/v2"
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
 const (
 	// formatVersion numbers the manifest, the data files and their blocks.
-	formatVersion    = 2
-	manifestName     = "parakv-backup.json"
-	maxManifestBytes = 64 << 10
-	// temporarySuffix marks a file that is not whole yet.
-	temporarySuffix = ".partial"
+	formatVersion = 3
+	manifestName  = "parakv-backup.json"
+	// maxManifestBytes has room for the boundaries of MaxPartCount parts at the longest keys.
+	maxManifestBytes = 8 << 20
+	// maxConflictDelay spreads out the processes that change the manifest at the same time.
+	maxConflictDelay = 100 * time.Millisecond
+	// manifestEndFormat ends the text, with the CRC-32C of all bytes before it.
+	manifestEndFormat = ",\n  \"checksum\": \"%08x\"\n}\n"
 )
 
 // ID is a random number, shown in hexadecimal.
@@ -51,12 +58,13 @@ type Identity struct {
 
 func (i Identity) hasCommitTimestamps() bool { return i.FormatVersion >= 2 }
 
+func (i Identity) hasParts() bool { return i.FormatVersion >= 3 }
+
 func (i Identity) String() string {
 	return fmt.Sprintf("backup_id=%v cluster_id=%v snapshot_timestamp=%d", i.BackupID, i.ClusterID, i.SnapshotTimestamp)
 }
 
-// Manifest describes a backup. It has no checksum, because Verify compares each
-// field with the data files.
+// Manifest summarizes a backup.
 type Manifest struct {
 	Identity
 	// The other fields are zero until the backup is complete.
@@ -65,29 +73,33 @@ type Manifest struct {
 	bulk.Totals
 }
 
-func readManifest(directory string) (Manifest, error) {
-	file, err := openRegularFile(filepath.Join(directory, manifestName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return Manifest{}, fmt.Errorf("the directory holds no parakv backup: %w", err)
-	} else if err != nil {
-		return Manifest{}, err
-	}
-	defer file.Close()
-	manifest, err := decodeManifest(file)
-	if err != nil {
-		return Manifest{}, fmt.Errorf("file=%s: %w", manifestName, err)
-	}
-	return manifest, nil
+// storedManifest is the only mutable object of a backup. Before version 3 it has only the summary.
+type storedManifest struct {
+	Manifest
+	// Configuration is nil if the cluster did not report it.
+	Configuration *Configuration `json:"configuration,omitzero"`
+	// Boundaries cut the key space into spans, which belong to the parts in turn.
+	Boundaries [][]byte     `json:"boundaries,omitempty"`
+	Parts      []storedPart `json:"parts,omitempty"`
+	// Checksum is set only while decoding.
+	Checksum string `json:"checksum,omitempty"`
 }
 
-func decodeManifest(input io.Reader) (manifest Manifest, err error) {
-	text, err := io.ReadAll(io.LimitReader(input, maxManifestBytes+1))
+func readManifest(ctx context.Context, store objectstore.Store) (storedManifest, objectstore.Version, error) {
+	text, version, err := store.ReadObject(ctx, manifestName, maxManifestBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return storedManifest{}, version, fmt.Errorf("the location holds no parakv backup: %w", err)
+	} else if err != nil {
+		return storedManifest{}, version, err
+	}
+	manifest, err := decodeManifest(text)
 	if err != nil {
-		return manifest, err
+		return storedManifest{}, version, fmt.Errorf("file=%s: %w", manifestName, err)
 	}
-	if len(text) > maxManifestBytes {
-		return manifest, fmt.Errorf("the manifest exceeds max_manifest_bytes=%d", maxManifestBytes)
-	}
+	return manifest, version, nil
+}
+
+func decodeManifest(text []byte) (manifest storedManifest, err error) {
 	// Another version may have other fields.
 	var header struct {
 		FormatVersion int `json:"format_version"`
@@ -95,7 +107,14 @@ func decodeManifest(input io.Reader) (manifest Manifest, err error) {
 	if json.Unmarshal(text, &header) == nil && (header.FormatVersion < 1 || header.FormatVersion > formatVersion) {
 		return manifest, fmt.Errorf("the manifest has format_version=%d, expected 1 to %d", header.FormatVersion, formatVersion)
 	}
-	if err := json.Unmarshal(text, &manifest, json.RejectUnknownMembers(true)); err != nil {
+	if header.FormatVersion < 3 {
+		// These versions need no checksum, because Verify compares each field with the data files.
+		err = json.Unmarshal(text, &manifest.Manifest, json.RejectUnknownMembers(true))
+		manifest.Parts = []storedPart{{IsComplete: manifest.IsComplete, FileNumbers: [][2]int{{1, manifest.FileCount}}, Totals: manifest.Totals}}
+	} else {
+		err = manifest.decodeWithChecksum(text)
+	}
+	if err != nil {
 		return manifest, fmt.Errorf("the manifest is damaged: %w", err)
 	}
 	if manifest.BackupID == 0 || manifest.SnapshotTimestamp == 0 || manifest.IsComplete != (manifest.FileCount > 0) {
@@ -104,24 +123,59 @@ func decodeManifest(input io.Reader) (manifest Manifest, err error) {
 	return manifest, nil
 }
 
-// writeManifest replaces the manifest atomically. The files that it counts
-// become durable first.
-func writeManifest(directory *os.File, manifest Manifest) error {
-	path := filepath.Join(directory.Name(), manifestName)
-	if err := writeSyncedFile(path+temporarySuffix, func(output io.Writer) error {
-		text, err := json.Marshal(manifest, jsontext.WithIndent("  "))
-		if err == nil {
-			_, err = output.Write(append(text, '\n'))
+func (m *storedManifest) decodeWithChecksum(text []byte) error {
+	bodyBytes := max(len(text)-len(appendChecksum(nil)), 0)
+	if !bytes.Equal(text, appendChecksum(text[:bodyBytes:bodyBytes])) {
+		return errors.New("it does not end with the checksum of its text")
+	}
+	if err := json.Unmarshal(text, m, json.RejectUnknownMembers(true)); err != nil {
+		return err
+	}
+	m.Checksum = ""
+	return m.validateParts()
+}
+
+func appendChecksum(body []byte) []byte {
+	return fmt.Appendf(body, manifestEndFormat, crc32.Checksum(body, checksumTable))
+}
+
+func encodeManifest(manifest storedManifest) ([]byte, error) {
+	text, err := json.Marshal(manifest, jsontext.WithIndent("  "))
+	if err != nil {
+		return nil, err
+	}
+	text = appendChecksum(bytes.TrimSuffix(text, []byte("\n}")))
+	if len(text) > maxManifestBytes {
+		return nil, fmt.Errorf("manifest_bytes=%d exceeds max_manifest_bytes=%d", len(text), maxManifestBytes)
+	}
+	return text, nil
+}
+
+// updateManifest calls edit on the current manifest, which is zero if there is none, and stores the
+// result by compare-and-set. After a conflict it starts again, so edit may see its own earlier result.
+func updateManifest(ctx context.Context, store objectstore.Store, edit func(*storedManifest) (isChanged bool, err error)) (storedManifest, error) {
+	for {
+		manifest, version, err := readManifest(ctx, store)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return manifest, err
 		}
-		return err
-	}); err != nil {
-		return err
+		isChanged, err := edit(&manifest)
+		if err == nil && isChanged {
+			err = writeManifest(ctx, store, manifest, version)
+		}
+		if !errors.Is(err, objectstore.ErrConflict) {
+			return manifest, err
+		}
+		if timers.SleepFor(ctx, rand.N(maxConflictDelay)) != nil {
+			return manifest, context.Cause(ctx)
+		}
 	}
-	if err := directory.Sync(); err != nil {
-		return err
+}
+
+func writeManifest(ctx context.Context, store objectstore.Store, manifest storedManifest, expected objectstore.Version) error {
+	text, err := encodeManifest(manifest)
+	if err == nil {
+		_, err = store.PutObject(ctx, manifestName, text, expected)
 	}
-	if err := os.Rename(path+temporarySuffix, path); err != nil {
-		return err
-	}
-	return directory.Sync()
+	return err
 }

@@ -73,7 +73,7 @@ func checkBackupRows(t *testing.T, saved *Source, expected map[string]string) {
 	t.Helper()
 	actual := map[string]string{}
 	for number := range saved.FileCount {
-		_, err := readDataFile(saved.directory, getDataFileName(number+1), saved.Identity, func(b *block) error {
+		_, err := readDataFile(t.Context(), saved.store, number+1, saved.Identity, func(b *block) error {
 			for _, row := range b.rows {
 				actual[string(row.Key)] = string(row.Value)
 			}

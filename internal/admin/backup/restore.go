@@ -1,18 +1,35 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// errMismatch marks a cluster whose rows are not those of the backup.
-var errMismatch = errors.New("the cluster differs from the backup")
+// RestoreResult describes a restore after one command has done its share.
+type RestoreResult struct {
+	Manifest
+	// UnfinishedParts is empty if the cluster is open.
+	UnfinishedParts []int `json:"unfinished_parts,omitempty"`
+}
+
+// targetState is how a restore finds its cluster.
+type targetState int
+
+const (
+	// targetOpen has rows, or the backup has none, so it is only compared.
+	targetOpen targetState = iota
+	// targetEmpty was closed by this command.
+	targetEmpty
+	// targetStarted may have rows from another command of this restore.
+	targetStarted
+)
 
 // Restore writes the backup into an empty cluster, or finishes its interrupted
 // restore. The cluster rejects other clients from before the first write until
@@ -20,40 +37,90 @@ var errMismatch = errors.New("the cluster differs from the backup")
 // equals the backup is left as it is. Rows keep their commit timestamps, and the
 // cluster time advances above them all.
 func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster) error {
+	_, err := s.RestorePart(ctx, cluster)
+	return err
+}
+
+// RestorePart is Restore for the share that VerifyPart selected. The command that finishes the last part opens the cluster.
+func (s *Source) RestorePart(ctx context.Context, cluster *bulk.Cluster) (RestoreResult, error) {
+	result := RestoreResult{Manifest: s.Manifest}
 	if ID(cluster.ID) == s.ClusterID {
 		// It would report transactions after the snapshot as committed.
-		return fmt.Errorf("the backup was taken from this cluster, cluster_id=%v; restore into a new cluster", s.ClusterID)
+		return result, fmt.Errorf("the backup was taken from this cluster, cluster_id=%v; restore into a new cluster", s.ClusterID)
 	}
+	target, err := s.closeCluster(ctx, cluster)
+	if err != nil {
+		return result, err
+	}
+	if target == targetOpen {
+		return result, s.compareOpenCluster(ctx, cluster)
+	}
+	watched, stopWatching := watchRestore(ctx, cluster, errSuperseded, s.hasEnded)
+	defer stopWatching()
+	result.UnfinishedParts, err = s.restoreIntoClosedCluster(ctx, watched, cluster.Config, target)
+	if err != nil {
+		return result, s.describeFailure(watched, cluster, err)
+	}
+	return result, nil
+}
+
+func (s *Source) hasEnded(state *parakvv1.GetRestoreResponse) bool {
+	return ID(state.GetEndedRestoreId()) == s.BackupID
+}
+
+func (s *Source) isRunning(state *parakvv1.GetRestoreResponse) bool {
+	return ID(state.GetRestoreId()) == s.BackupID
+}
+
+// closeCluster closes an empty cluster, or joins the restore that has closed it.
+func (s *Source) closeCluster(ctx context.Context, cluster *bulk.Cluster) (targetState, error) {
 	state, err := cluster.GetRestoreState(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	isResumed, scanStartedAt := state.RestoreId != 0, time.Now()
-	if !isResumed {
+	target, scanStartedAt := targetStarted, time.Now()
+	if state.RestoreId == 0 {
 		// A cluster that is in use must not be closed, even for a moment.
-		hasRows, err := checkForRows(ctx, cluster)
-		if err != nil {
-			return err
-		}
-		if hasRows || s.RowCount == 0 {
-			if err = s.compareCluster(ctx, cluster); errors.Is(err, errMismatch) {
-				err = fmt.Errorf("a restore needs an empty cluster, and nothing was written: %w", err)
-			}
-			return err
+		watched, stopWatching := watchRestore(ctx, cluster, errClosedMeanwhile, s.isRunning)
+		hasRows, err := checkForRows(watched, cluster, kv.Span{})
+		stopWatching()
+		switch {
+		case errors.Is(context.Cause(watched), errClosedMeanwhile):
+		case err != nil:
+			return 0, err
+		case hasRows && s.RowCount == 0 && !s.part.isWhole():
+			// The files of this part may not cover those rows.
+			return 0, errors.New("a restore needs an empty cluster, and nothing was written")
+		case hasRows || s.RowCount == 0:
+			return targetOpen, nil
+		case s.part.isWhole():
+			target = targetEmpty
 		}
 	}
-	if err := cluster.CloseForRestore(ctx, uint64(s.BackupID), s.SnapshotTimestamp, time.Since(scanStartedAt)); err != nil {
-		if ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) {
-			return s.describeFailure(ctx, cluster, err)
-		}
+	err = cluster.CloseForRestore(ctx, uint64(s.BackupID), s.SnapshotTimestamp, time.Since(scanStartedAt))
+	if err == nil {
+		return target, nil
+	}
+	if ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) {
+		return 0, s.describeFailure(ctx, cluster, err)
+	}
+	// The node's check for rows may have found those of another part.
+	if state, _ := cluster.GetRestoreState(ctx); s.isRunning(state) {
+		return targetStarted, nil
+	}
+	return 0, err
+}
+
+func (s *Source) compareOpenCluster(ctx context.Context, cluster *bulk.Cluster) error {
+	err := s.compareCluster(ctx, cluster)
+	if errors.Is(err, errMismatch) {
+		return fmt.Errorf("a restore needs an empty cluster, and nothing was written: %w", err)
+	}
+	if err != nil || s.RowCount > 0 {
 		return err
 	}
-	watched, stopWatching := s.watchRestore(ctx, cluster)
-	endTimestamp, err := s.restoreIntoClosedCluster(watched, cluster.Config, isResumed)
-	if stopWatching(); err != nil {
-		return s.describeFailure(watched, cluster, err)
-	}
-	return cluster.SetRestore(ctx, uint64(s.BackupID), false, endTimestamp)
+	// A backup without rows still has a configuration.
+	return s.Configuration.applyTo(ctx, cluster)
 }
 
 // AbandonRestore opens a cluster with the rows that its unfinished restore has
@@ -69,103 +136,91 @@ func AbandonRestore(ctx context.Context, cluster *bulk.Cluster) (ID, error) {
 	return ID(state.RestoreId), cluster.SetRestore(ctx, state.RestoreId, false, 0)
 }
 
-// restoreIntoClosedCluster returns a timestamp at or above all commits of the restore.
-func (s *Source) restoreIntoClosedCluster(ctx context.Context, config bulk.Config, isResumed bool) (client.Timestamp, error) {
+// restoreIntoClosedCluster opens the cluster unless other parts are unfinished. watched ends with the restore.
+func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config bulk.Config, target targetState) (unfinishedParts []int, err error) {
 	config.Client.RestoreID = uint64(s.BackupID)
-	cluster, err := bulk.Connect(ctx, config)
-	if err != nil {
-		return 0, err
-	}
-	defer cluster.Close()
-	if err := s.writeAndCompareRows(ctx, cluster, isResumed); err != nil {
-		return 0, err
-	}
-	snapshot, err := cluster.DB.OpenSnapshot(ctx, nil)
-	if err != nil {
-		return 0, err
-	}
-	return snapshot.GetTimestamp(), nil
-}
-
-func (s *Source) writeAndCompareRows(ctx context.Context, cluster *bulk.Cluster, isResumed bool) error {
-	switch hasRows, err := checkForRows(ctx, cluster); {
-	case err != nil:
-		return err
-	case hasRows && !isResumed:
-		return errors.New("another client wrote to the cluster as the restore began, and nothing was restored")
-	case hasRows:
-		if err := s.checkForForeignRows(ctx, cluster); err != nil {
-			return err
-		}
-	}
-	writer := &bulk.Writer{Cluster: cluster}
-	tracker := bulk.NewTracker("restoring", s.ByteCount, cluster.OnProgress)
-	if err := s.visitBlocks(ctx, cluster.Parallelism, tracker, func(ctx context.Context, b *block) (err error) {
-		rows := b.rows
-		if isResumed {
-			if rows, err = findMissingRows(ctx, cluster, b); err != nil {
-				return err
-			}
-		}
-		return writer.WriteRows(ctx, rows)
-	}); err != nil {
-		return err
-	}
-	return s.compareCluster(ctx, cluster)
-}
-
-func checkForRows(ctx context.Context, cluster *bulk.Cluster) (bool, error) {
-	for _, err := range cluster.DB.Scan(ctx, client.Span{}, client.ScanOptions{Limit: 1}) {
-		return err == nil, err
-	}
-	return false, nil
-}
-
-// checkForForeignRows fails with errMismatch if the cluster has a row that the backup lacks.
-func (s *Source) checkForForeignRows(ctx context.Context, cluster *bulk.Cluster) error {
-	tracker := bulk.NewTracker("checking the restored rows", s.ByteCount, cluster.OnProgress)
-	return s.visitBlocks(ctx, cluster.Parallelism, tracker, func(ctx context.Context, b *block) error {
-		_, err := findMissingRows(ctx, cluster, b)
-		return err
-	})
-}
-
-// compareCluster fails with errMismatch unless the cluster has exactly the backup's rows.
-func (s *Source) compareCluster(ctx context.Context, cluster *bulk.Cluster) error {
-	tracker := bulk.NewTracker("comparing the cluster", s.ByteCount, cluster.OnProgress)
-	return s.visitBlocks(ctx, cluster.Parallelism, tracker, func(ctx context.Context, b *block) error {
-		missing, err := findMissingRows(ctx, cluster, b)
-		if err == nil && len(missing) > 0 {
-			err = fmt.Errorf("%w: it lacks key=%.80q", errMismatch, missing[0].Key)
-		}
-		return err
-	})
-}
-
-// findMissingRows returns the rows of a block that the cluster lacks. Any other
-// difference within the block's span is errMismatch.
-func findMissingRows(ctx context.Context, cluster *bulk.Cluster, b *block) (missing []bulk.Row, err error) {
-	snapshot, err := cluster.DB.OpenSnapshot(ctx, []client.Span{client.Span(b.span)})
+	cluster, err := bulk.Connect(watched, config)
 	if err != nil {
 		return nil, err
 	}
-	expected := b.rows
-	err = cluster.ReadSpan(ctx, snapshot, b.span, func(page bulk.Page) error {
-		for _, stored := range page.Rows {
-			for len(expected) > 0 && bytes.Compare(expected[0].Key, stored.Key) < 0 {
-				missing, expected = append(missing, expected[0]), expected[1:]
-			}
-			switch {
-			case len(expected) == 0 || !bytes.Equal(expected[0].Key, stored.Key):
-				return fmt.Errorf("%w: it has the additional key=%.80q", errMismatch, stored.Key)
-			case !bytes.Equal(expected[0].Value, stored.Value):
-				return fmt.Errorf("%w: it has another value for key=%.80q", errMismatch, stored.Key)
-			case b.hasCommitTimestamps() && stored.CommitTimestamp != expected[0].CommitTimestamp:
-				return fmt.Errorf("%w: it has commit_timestamp=%d for key=%.80q, expected %d", errMismatch, stored.CommitTimestamp, stored.Key, expected[0].CommitTimestamp)
-			}
-			expected = expected[1:]
+	defer cluster.Close()
+	// A command with another part count fails here, before its work.
+	if _, err := s.recordPart(watched, cluster, false); err != nil {
+		return nil, err
+	}
+	if err := s.writeRows(watched, cluster, target); err != nil {
+		return nil, err
+	}
+	if err := s.compareCluster(watched, cluster); err != nil {
+		return nil, err
+	}
+	unfinishedParts, err = s.recordPart(ctx, cluster, true)
+	if err != nil || len(unfinishedParts) > 0 {
+		return unfinishedParts, err
+	}
+	// The snapshot is at or above all commits of the restore.
+	snapshot, err := cluster.DB.OpenSnapshot(watched, nil)
+	if err == nil {
+		err = s.Configuration.applyTo(watched, cluster)
+	}
+	if err == nil {
+		return nil, cluster.SetRestore(ctx, uint64(s.BackupID), false, snapshot.GetTimestamp())
+	}
+	if !s.part.isWhole() && errors.Is(context.Cause(watched), errSuperseded) {
+		// Two parts that finish together can both find all parts finished.
+		return nil, nil
+	}
+	return nil, err
+}
+
+// recordPart returns the parts that are unfinished after this call.
+func (s *Source) recordPart(ctx context.Context, cluster *bulk.Cluster, isFinished bool) (unfinishedParts []int, err error) {
+	if s.part.isWhole() {
+		return nil, nil
+	}
+	var finishedMask uint64
+	if isFinished {
+		finishedMask = 1 << (s.part.Number - 1)
+	}
+	finishedMask, err = cluster.RecordRestoreParts(ctx, uint64(s.BackupID), s.part.Count, finishedMask)
+	if err != nil {
+		return nil, err
+	}
+	for index := range s.part.Count {
+		if finishedMask&(1<<index) == 0 {
+			unfinishedParts = append(unfinishedParts, index+1)
 		}
-		return nil
+	}
+	return unfinishedParts, nil
+}
+
+func (s *Source) writeRows(ctx context.Context, cluster *bulk.Cluster, target targetState) (err error) {
+	var isStarted map[int]bool
+	if target == targetStarted {
+		isStarted, err = s.findStartedFiles(ctx, cluster)
+	} else {
+		err = requireNoRows(ctx, cluster)
+	}
+	if err != nil {
+		return err
+	}
+	writer := &bulk.Writer{Cluster: cluster}
+	return s.visitBlocks(ctx, cluster, "restoring", s.files, func(ctx context.Context, file dataFile, b *block) (err error) {
+		rows := b.rows
+		if isStarted[file.number] {
+			rows, err = findMissingRows(ctx, cluster, b)
+		}
+		if err != nil {
+			return err
+		}
+		return writer.WriteRows(ctx, rows)
 	})
-	return append(missing, expected...), err
+}
+
+func requireNoRows(ctx context.Context, cluster *bulk.Cluster) error {
+	hasRows, err := checkForRows(ctx, cluster, kv.Span{})
+	if hasRows {
+		return errors.New("another client wrote to the cluster as the restore began, and nothing was restored")
+	}
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
@@ -20,15 +21,17 @@ const (
 var errSuperseded = errors.New("another `parakv restore` has finished or abandoned this restore and opened the cluster; " +
 	"run the command again to compare the cluster with the backup")
 
-// watchRestore returns a context that ends once another command has opened the cluster.
+var errClosedMeanwhile = errors.New("another `parakv restore` has closed the cluster")
+
+// watchRestore returns a context that ends with cause once another command has opened or closed the cluster, as hasChanged tells.
 // The nodes then reject the requests of this one, which the client would retry until its timeout.
-func (s *Source) watchRestore(ctx context.Context, cluster *bulk.Cluster) (_ context.Context, stop func()) {
+func watchRestore(ctx context.Context, cluster *bulk.Cluster, cause error, hasChanged func(*parakvv1.GetRestoreResponse) bool) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for timers.SleepFor(ctx, restorePollInterval) == nil {
-			if state, _ := cluster.GetRestoreState(ctx); ID(state.GetEndedRestoreId()) == s.BackupID {
-				cancel(errSuperseded)
+			if state, _ := cluster.GetRestoreState(ctx); hasChanged(state) {
+				cancel(cause)
 			}
 		}
 	})

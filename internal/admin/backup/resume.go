@@ -1,54 +1,48 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// adoptFiles keeps the whole data files of an interrupted run, and removes those
-// that are unfinished or damaged. Their spans are read again.
-func (c *creation) adoptFiles(ctx context.Context) error {
-	directory := os.DirFS(c.directory.Name())
-	temporaryNames, temporaryErr := fs.Glob(directory, "rows-*"+temporarySuffix)
-	names, err := fs.Glob(directory, dataFilePattern)
-	if err := cmp.Or(err, temporaryErr); err != nil {
+// adoptFiles keeps the whole data files of earlier commands. It passes over those that are
+// damaged, and those that overlap because two commands ran at once. Their spans are read again.
+func (w *partWriter) adoptFiles(ctx context.Context) error {
+	names, err := w.store.ListObjects(ctx)
+	if err != nil {
 		return err
 	}
-	for _, name := range temporaryNames {
-		if err := os.Remove(c.getPath(name)); err != nil {
-			return err
-		}
-	}
-	// In numeric order, each file moves to a number that is already free.
-	slices.SortFunc(names, func(left, right string) int {
-		return cmp.Or(cmp.Compare(len(left), len(right)), cmp.Compare(left, right))
-	})
-	files := make([]*dataFile, len(names))
+	var wholeFiles []dataFile
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(c.cluster.Parallelism)
-	for index, name := range names {
+	group.SetLimit(w.cluster.Parallelism)
+	for _, name := range names {
+		number := parseFileNumber(name)
+		if number == 0 || name != getDataFileName(number) || !w.part.ownsIndex(number-1) {
+			continue
+		}
+		w.nextNumber = max(w.nextNumber, number+w.part.Count)
 		group.Go(func() error {
-			file, err := readDataFile(c.directory.Name(), name, c.manifest.Identity, func(*block) error { return ctx.Err() })
+			file, err := readDataFile(ctx, w.store, number, w.manifest.Identity, func(*block) error { return ctx.Err() })
 			if errors.Is(err, errDamaged) {
-				return os.Remove(c.getPath(name))
+				return nil
 			}
-			files[index] = &file
-			c.tracker.AddProgress(file.Totals, c.ranges.CountEndingRanges(file.span))
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			wholeFiles = append(wholeFiles, file)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, file := range slices.DeleteFunc(files, func(file *dataFile) bool { return file == nil }) {
-		if err := c.addFile(*file); err != nil {
-			return err
+	slices.SortFunc(wholeFiles, compareFileStarts)
+	for _, file := range wholeFiles {
+		if len(w.files) == 0 || !overlapsNextFile(w.files[len(w.files)-1], file) {
+			w.files = append(w.files, file)
+			w.tracker.AddProgress(file.Totals, w.ranges.CountEndingRanges(file.span))
 		}
 	}
 	return nil

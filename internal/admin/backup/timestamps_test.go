@@ -9,8 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -55,7 +59,9 @@ func TestCommitFollowsABackupThatIsAheadOfTheClusterClock(t *testing.T) {
 	b.SnapshotTimestamp = client.Timestamp(hlc.MakeTimestamp(uint64(time.Now().Add(24*time.Hour).UnixMicro()), hlc.MaxNodeID))
 	b.rows[0].CommitTimestamp = b.SnapshotTimestamp
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, firstFile), encodeBlocks(b), 0o600))
-	saved := Source{Manifest{Identity: b.Identity, IsComplete: true, FileCount: 1, Totals: bulk.CountRows(b.rows)}, directory}
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), makeManifest(t, b.Identity, 1, bulk.CountRows(b.rows)), 0o600))
+	saved, err := Verify(t.Context(), objectstore.Directory(directory), 1, nil)
+	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, saved.Restore(t.Context(), target.Cluster))
 	target.putRows(map[string]string{"\xff": "new"})
 	if timestamps := target.readTimestamps(); timestamps["a"] != b.SnapshotTimestamp || timestamps["\xff"] <= b.SnapshotTimestamp {
@@ -69,11 +75,10 @@ func TestResumedVersion1BackupIsRewrittenWithCommitTimestamps(t *testing.T) {
 	expected, b := source.readTimestamps(), makeBlock("", "", true, "a")
 	b.Identity = source.createBackup(t.TempDir()).Identity
 	b.FormatVersion = 1
-	content := encodeBlocks(b)
-	content[len(dataFileMagic)] = 1
-	directory, err := lockDirectory(path)
+	content := appendFrame(append([]byte(dataFileMagic), 1), codec.Append(nil, b))
+	manifest, err := json.Marshal(Manifest{Identity: b.Identity})
 	testcheck.RequireNoError(t, err)
-	testcheck.RequireNoError(t, errors.Join(writeManifest(directory, Manifest{Identity: b.Identity}), directory.Close()))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(path, manifestName), manifest, 0o600))
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(path, firstFile), content, 0o600))
 	target := startCluster(t, servertest.Options{})
 	testcheck.RequireNoError(t, source.createBackup(path).Restore(t.Context(), target.Cluster))

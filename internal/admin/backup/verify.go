@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,89 +11,121 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// Source is a complete backup.
+// Source is a complete backup, of which one part or all has been verified.
 type Source struct {
 	Manifest
-	directory string
+	// Configuration is what Restore applies to the cluster. It may be nil.
+	Configuration *Configuration
+	store         objectstore.Store
+	part          Part
+	// files are those of part.
+	files []dataFile
 }
 
 // Verify reads every byte of a backup, and returns it only if it is complete and
 // undamaged. onProgress may be nil.
-func Verify(ctx context.Context, directory string, parallelism int, onProgress func(bulk.Progress)) (*Source, error) {
-	manifest, err := readManifest(directory)
+func Verify(ctx context.Context, store objectstore.Store, parallelism int, onProgress func(bulk.Progress)) (*Source, error) {
+	return VerifyPart(ctx, store, Part{}, parallelism, onProgress)
+}
+
+// VerifyPart is Verify for one share of the files. The shares do not depend on the parts that wrote the backup.
+func VerifyPart(ctx context.Context, store objectstore.Store, part Part, parallelism int, onProgress func(bulk.Progress)) (*Source, error) {
+	manifest, _, err := readManifest(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	if !manifest.IsComplete {
-		return nil, errors.New("the backup is incomplete; run `parakv backup` with this directory again to finish it")
+		return nil, fmt.Errorf("the backup is incomplete; run `parakv backup` with this location again to finish unfinished_parts=%v of part_count=%d",
+			manifest.listUnfinishedParts(), len(manifest.Parts))
 	}
-	source := &Source{Manifest: manifest, directory: directory}
-	return source, source.visitBlocks(ctx, parallelism, bulk.NewTracker("verifying the files", manifest.ByteCount, onProgress),
-		func(context.Context, *block) error { return nil })
+	s := &Source{Manifest: manifest.Manifest, Configuration: manifest.Configuration, store: store, part: part}
+	if manifest.hasParts() && !part.isWhole() {
+		// The writers checked the coverage of the files that the manifest lists, and each file has its number.
+		s.files, err = s.readFiles(ctx, &manifest, part, parallelism, onProgress)
+		return s, err
+	}
+	files, err := s.readFiles(ctx, &manifest, Part{}, parallelism, onProgress)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkCoverage(files, []kv.Span{{}}); err != nil {
+		return nil, err
+	}
+	if totals := sumFiles(files); totals != s.Totals {
+		return nil, fmt.Errorf("the data files have row_count=%d byte_count=%d, but the manifest has %d and %d", totals.RowCount, totals.ByteCount, s.RowCount, s.ByteCount)
+	}
+	s.files = slices.DeleteFunc(files, func(file dataFile) bool { return !manifest.hasParts() && !part.ownsIndex(file.number-1) })
+	return s, nil
 }
 
-// visitBlocks reads several files at a time. It succeeds only if the visited
-// blocks are the whole backup, so files that change after Verify are noticed too.
-func (s *Source) visitBlocks(ctx context.Context, parallelism int, tracker *bulk.Tracker, visit func(context.Context, *block) error) error {
+func (s *Source) readFiles(ctx context.Context, manifest *storedManifest, part Part, parallelism int, onProgress func(bulk.Progress)) ([]dataFile, error) {
+	tracker := bulk.NewTracker("verifying the files", s.ByteCount/int64(max(part.Count, 1)), onProgress)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelism)
 	var mutex sync.Mutex
 	var files []dataFile
-	for number := 1; number <= s.FileCount && groupContext.Err() == nil; number++ {
+	fileIndex := -1
+	for number := range manifest.iterateFileNumbers() {
+		fileIndex++
+		if groupContext.Err() != nil {
+			break
+		}
+		if !part.ownsIndex(fileIndex) {
+			continue
+		}
 		group.Go(func() error {
-			file, err := readDataFile(s.directory, getDataFileName(number), s.Identity, func(b *block) error {
-				totals := bulk.CountRows(b.rows)
-				if err := cmp.Or(visit(groupContext, b), groupContext.Err()); err != nil {
-					return err
-				}
-				tracker.AddProgress(totals, totals.ByteCount)
-				return nil
-			})
+			file, err := s.readFile(groupContext, number, tracker, func(*block) error { return nil })
 			mutex.Lock()
 			defer mutex.Unlock()
 			files = append(files, file)
 			return err
 		})
 	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
-		return err
-	}
-	if err := checkCoverage(files); err != nil {
-		return err
-	}
-	if totals := tracker.GetTotals(); totals != s.Totals {
-		return fmt.Errorf("the data files have row_count=%d byte_count=%d, but the manifest has %d and %d", totals.RowCount, totals.ByteCount, s.RowCount, s.ByteCount)
-	}
-	return nil
+	err := cmp.Or(group.Wait(), ctx.Err())
+	return files, err
 }
 
-// checkCoverage requires every key to be in the span of exactly one file.
-func checkCoverage(files []dataFile) error {
-	gaps, err := listGaps(files)
-	if err == nil && len(gaps) > 0 {
-		err = fmt.Errorf("the backup is incomplete: no data file covers the keys from start=%.80q to end=%.80q", gaps[0].Start, gaps[0].End)
-	}
-	return err
-}
-
-// listGaps sorts files and returns the spans that none covers.
-func listGaps(files []dataFile) (gaps []kv.Span, err error) {
-	slices.SortFunc(files, func(left, right dataFile) int { return bytes.Compare(left.span.Start, right.span.Start) })
-	var coveredEnd []byte
-	for index, file := range files {
-		switch order := bytes.Compare(coveredEnd, file.span.Start); {
-		case order > 0 || (index > 0 && len(coveredEnd) == 0):
-			return nil, fmt.Errorf("file=%s and file=%s both cover key=%.80q", files[index-1].name, file.name, file.span.Start)
-		case order < 0:
-			gaps = append(gaps, kv.Span{Start: coveredEnd, End: file.span.Start})
+func (s *Source) readFile(ctx context.Context, number int, tracker *bulk.Tracker, visit func(*block) error) (dataFile, error) {
+	return readDataFile(ctx, s.store, number, s.Identity, func(b *block) error {
+		totals := bulk.CountRows(b.rows)
+		if err := cmp.Or(visit(b), ctx.Err()); err != nil {
+			return err
 		}
-		coveredEnd = file.span.End
+		tracker.AddProgress(totals, totals.ByteCount)
+		return nil
+	})
+}
+
+// visitBlocks reads several of the verified files at a time, and notices one that has changed since.
+func (s *Source) visitBlocks(ctx context.Context, cluster *bulk.Cluster, stage string, files []dataFile, visit func(context.Context, dataFile, *block) error) error {
+	tracker := bulk.NewTracker(stage, sumFiles(files).ByteCount, cluster.OnProgress)
+	return visitFiles(ctx, files, cluster.Parallelism, func(ctx context.Context, verified dataFile) error {
+		file, err := s.readFile(ctx, verified.number, tracker, func(b *block) error { return visit(ctx, verified, b) })
+		if err == nil && (file.Totals != verified.Totals || !bytes.Equal(file.span.Start, verified.span.Start) || !bytes.Equal(file.span.End, verified.span.End)) {
+			return fmt.Errorf("file=%s has changed since it was verified", getDataFileName(file.number))
+		}
+		return err
+	})
+}
+
+func visitFiles(ctx context.Context, files []dataFile, parallelism int, visit func(context.Context, dataFile) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for _, file := range files {
+		if groupContext.Err() == nil {
+			group.Go(func() error { return visit(groupContext, file) })
+		}
 	}
-	if len(files) == 0 || len(coveredEnd) > 0 {
-		gaps = append(gaps, kv.Span{Start: coveredEnd})
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func sumFiles(files []dataFile) (totals bulk.Totals) {
+	for _, file := range files {
+		totals.AddTotals(file.Totals)
 	}
-	return gaps, nil
+	return totals
 }

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/go-json-experiment/json"
-
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
@@ -32,7 +32,8 @@ func makeBlock(start, end string, isLast bool, keys ...string) *block {
 }
 
 func encodeFrames(encodedBlocks ...[]byte) []byte {
-	content := append([]byte(dataFileMagic), formatVersion)
+	content := makeFileHeader()
+	setFileNumber(content, 1)
 	for _, encoded := range encodedBlocks {
 		content = appendFrame(content, encoded)
 	}
@@ -47,18 +48,33 @@ func encodeBlocks(blocks ...*block) []byte {
 	return encodeFrames(encoded...)
 }
 
+func renumberFile(content []byte, number int) []byte {
+	content = slices.Clone(content)
+	setFileNumber(content, number)
+	return content
+}
+
+// makeManifest returns the text of a complete backup with one part.
+func makeManifest(t testing.TB, identity Identity, lastFileNumber int, totals bulk.Totals) []byte {
+	manifest := storedManifest{Parts: []storedPart{{IsComplete: true, FileNumbers: [][2]int{{1, lastFileNumber}}, Totals: totals}}}
+	manifest.Identity = identity
+	manifest.Configuration = &Configuration{Settings: &parakvv1.ClusterSettings{RepairDelayMicroseconds: new(uint64(1000))}}
+	manifest.Manifest = manifest.summarizeParts()
+	text, err := encodeManifest(manifest)
+	testcheck.RequireNoError(t, err)
+	return text
+}
+
 // backupFiles is the content of a directory by file name.
 type backupFiles map[string][]byte
 
 var firstFile, secondFile = getDataFileName(1), getDataFileName(2)
 
 func makeValidFiles(t testing.TB) backupFiles {
-	manifest, err := json.Marshal(Manifest{Identity: testIdentity, IsComplete: true, FileCount: 2, Totals: bulk.Totals{RowCount: 4, ByteCount: 8}})
-	testcheck.RequireNoError(t, err)
 	return backupFiles{
-		manifestName: manifest,
+		manifestName: makeManifest(t, testIdentity, 2, bulk.Totals{RowCount: 4, ByteCount: 8}),
 		firstFile:    encodeBlocks(makeBlock("m", "", true, "x")),
-		secondFile:   encodeBlocks(makeBlock("", "c", false, "a", "b"), makeBlock("c", "m", true, "c")),
+		secondFile:   renumberFile(encodeBlocks(makeBlock("", "c", false, "a", "b"), makeBlock("c", "m", true, "c")), 2),
 	}
 }
 
@@ -67,7 +83,7 @@ func (files backupFiles) verifyFiles(t *testing.T) error {
 	for name, content := range files {
 		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}
-	_, err := Verify(t.Context(), directory, 1, nil)
+	_, err := Verify(t.Context(), objectstore.Directory(directory), 1, nil)
 	return err
 }
 
@@ -96,7 +112,8 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 		return encodeBlocks(b)
 	}
 	editManifest := func(old, replacement string) []byte {
-		return bytes.Replace(valid[manifestName], []byte(old), []byte(replacement), 1)
+		body := valid[manifestName][:len(valid[manifestName])-len(appendChecksum(nil))]
+		return appendChecksum(bytes.ReplaceAll(body, []byte(old), []byte(replacement)))
 	}
 	for _, test := range []struct {
 		name     string
@@ -105,17 +122,22 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 	}{
 		{manifestName, nil, "holds no parakv backup"},
 		{manifestName, []byte("BACKUP"), "the manifest is damaged"},
-		{manifestName, bytes.Repeat([]byte(" "), maxManifestBytes+1), "exceeds max_manifest_bytes"},
-		{manifestName, []byte(`{"format_version":3,"new":1}`), "format_version=3, expected 1 to 2"},
-		{manifestName, editManifest(`"format_version":2`, `"format_version":1`), "format_version=2, expected 1"},
-		{manifestName, editManifest(`true,"file_count":2`, `false,"file_count":0`), "the backup is incomplete; run"},
-		{manifestName, editManifest(`"file_count":2`, `"file_count":1`), `no data file covers the keys from start="" to end="m"`},
-		{manifestName, editManifest(`"file_count":2`, `"file_count":9000000000000000000`), "rows-000003.data: no such file"},
-		{manifestName, editManifest(`"row_count":4`, `"row_count":5`), "row_count=4 byte_count=8, but the manifest has 5 and 8"},
+		{manifestName, bytes.Repeat([]byte(" "), maxManifestBytes+1), "exceeds max_bytes"},
+		{manifestName, []byte(`{"format_version":4,"new":1}`), "format_version=4, expected 1 to 3"},
+		{manifestName, bytes.Replace(valid[manifestName], []byte("1000"), []byte("2000"), 1), "does not end with the checksum"},
+		{manifestName, editManifest(`"format_version": 3`, `"format_version": 2`), "the manifest is damaged"},
+		{manifestName, editManifest(`"file_count": 2`, `"file_count": 1`), "its parts add up to complete=true file_count=2"},
+		{manifestName, editManifest(`"row_count": 4`, `"row_count": 5`), "row_count=4 byte_count=8, but the manifest has 5 and 8"},
+		{manifestName, makeManifest(t, testIdentity, 1, bulk.Totals{}), `no data file covers the keys from start="" to end="m"`},
+		{manifestName, makeManifest(t, testIdentity, 2_000_000_000, bulk.Totals{}), "rows-000003.data: no such file"},
+		{manifestName, makeManifest(t, testIdentity, 9e18, bulk.Totals{}), "invalid file_numbers"},
+		{manifestName, []byte(`{"format_version":2,"backup_id":"b","snapshot_timestamp":"5"}`), "the backup is incomplete; run"},
+		{manifestName, []byte(`{"format_version":2,"backup_id":"b","snapshot_timestamp":"5","complete":true,"file_count":2}`), "format_version=3, expected 2"},
 		{firstFile, nil, "the backup lacks a data file"},
-		{firstFile, valid[secondFile], "both cover key="},
+		{firstFile, valid[secondFile], "it has file_number=2, expected 1"},
+		{firstFile, renumberFile(valid[secondFile], 1), "both cover key="},
 		{firstFile, []byte(strings.Repeat("text", 10)), "it is not a data file of a parakv backup"},
-		{firstFile, append([]byte(dataFileMagic), 3), "format_version=3, expected 2"},
+		{firstFile, append([]byte(dataFileMagic), 4), "format_version=4, expected 3"},
 		{firstFile, encodeRowAt(0), "commit_timestamp=0, expected 1 to snapshot_timestamp=5"},
 		{firstFile, encodeRowAt(6), "commit_timestamp=6, expected 1 to snapshot_timestamp=5"},
 		{firstFile, encodeBlocks(foreign), "belongs to backup_id=000000000000000c"},
@@ -127,8 +149,8 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 		{firstFile, encodeBlocks(makeBlock("m", "", true, "a")), "out of order or outside the span"},
 		{firstFile, encodeBlocks(makeBlock("m", "", true, strings.Repeat("x", 5000))), "key_bytes=5000 exceeds"},
 		{firstFile, encodeBlocks(makeBlock("m", "", false, "x"), makeBlock("", "", true)), "a block starts at"},
-		{secondFile, encodeBlocks(makeBlock("", "c", false, "a", "b")), "it is truncated"},
-		{secondFile, encodeBlocks(makeBlock("", "b", false, "a"), makeBlock("c", "m", true, "c")), `a block starts at key="c", expected "b"`},
+		{secondFile, renumberFile(encodeBlocks(makeBlock("", "c", false, "a", "b")), 2), "it is truncated"},
+		{secondFile, renumberFile(encodeBlocks(makeBlock("", "b", false, "a"), makeBlock("c", "m", true, "c")), 2), `a block starts at key="c", expected "b"`},
 	} {
 		files := makeValidFiles(t)
 		if files[test.name] = test.content; test.content == nil {
@@ -145,19 +167,19 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 }
 
 func TestWriterEndsBlocksWithinTheLimitsOfTheReader(t *testing.T) {
-	var content bytes.Buffer
 	var expected, actual []string
-	writer := newDataFileWriter(&content, testIdentity, nil)
+	var writer dataFileWriter
+	writer.startFile(testIdentity, nil)
 	for index := range 2*maxBlockRowCount + 10 {
 		row := bulk.Row{Key: fmt.Appendf(nil, "%06d", index), CommitTimestamp: 3}
 		if index >= 2*maxBlockRowCount-5 {
 			row.Value = make([]byte, 1<<20)
 		}
 		expected = append(expected, fmt.Sprintf("%s %d", row.Key, len(row.Value)))
-		testcheck.RequireNoError(t, writer.appendRow(row))
+		writer.appendRow(row)
 	}
-	testcheck.RequireNoError(t, writer.finishFile(nil))
-	_, err := decodeDataFile(&content, "name", testIdentity, func(b *block) error {
+	content := renumberFile(writer.finishFile(nil), 1)
+	_, err := decodeDataFile(bytes.NewReader(content), 1, testIdentity, func(b *block) error {
 		for _, row := range b.rows {
 			actual = append(actual, fmt.Sprintf("%s %d", row.Key, len(row.Value)))
 		}
@@ -171,7 +193,7 @@ func TestWriterEndsBlocksWithinTheLimitsOfTheReader(t *testing.T) {
 // checkDecodedFile requires that the rows of an accepted file ascend within its span.
 func checkDecodedFile(t *testing.T, content []byte) {
 	var keys [][]byte
-	file, err := decodeDataFile(bytes.NewReader(content), "name", testIdentity, func(b *block) error {
+	file, err := decodeDataFile(bytes.NewReader(content), 1, testIdentity, func(b *block) error {
 		for _, row := range b.rows {
 			keys = append(keys, bytes.Clone(row.Key))
 		}
@@ -191,7 +213,7 @@ func checkDecodedFile(t *testing.T, content []byte) {
 }
 
 func FuzzDataFile(f *testing.F) {
-	f.Add(makeValidFiles(f)[secondFile])
+	f.Add(renumberFile(makeValidFiles(f)[secondFile], 1))
 	f.Fuzz(checkDecodedFile)
 }
 
@@ -210,17 +232,28 @@ func FuzzCompressedBlock(f *testing.F) {
 	})
 }
 
+// FuzzManifest also adds a valid checksum, to reach the decoder behind it.
 func FuzzManifest(f *testing.F) {
-	f.Add(makeValidFiles(f)[manifestName])
-	f.Fuzz(func(t *testing.T, text []byte) {
-		manifest, err := decodeManifest(bytes.NewReader(text))
-		if err != nil {
-			return
-		}
-		encoded, err := json.Marshal(manifest)
-		testcheck.RequireNoError(t, err)
-		if again, err := decodeManifest(bytes.NewReader(encoded)); err != nil || again != manifest || manifest.FormatVersion < 1 || manifest.FormatVersion > formatVersion {
-			t.Errorf("manifest=%+v decodes again as %+v, error %v", manifest, again, err)
+	valid := makeValidFiles(f)[manifestName]
+	f.Add(valid[:len(valid)-len(appendChecksum(nil))])
+	f.Add([]byte(`{"format_version":2,"backup_id":"b","snapshot_timestamp":"5","complete":true,"file_count":2}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		for _, text := range [][]byte{body, appendChecksum(slices.Clip(body))} {
+			manifest, err := decodeManifest(text)
+			if err != nil {
+				continue
+			}
+			if manifest.FormatVersion < 1 || manifest.FormatVersion > formatVersion || len(manifest.Parts) == 0 {
+				t.Fatalf("manifest=%+v was accepted", manifest)
+			}
+			if !manifest.hasParts() {
+				continue
+			}
+			encoded, err := encodeManifest(manifest)
+			testcheck.RequireNoError(t, err)
+			if again, err := decodeManifest(encoded); err != nil || again.Manifest != manifest.Manifest {
+				t.Errorf("manifest=%+v decodes again as %+v, error %v", manifest, again, err)
+			}
 		}
 	})
 }

@@ -167,6 +167,18 @@ func (c *Cluster) addAddresses(nodes []*parakvv1.NodeAddress) {
 	}
 }
 
+// NewPlacement returns a client for the cluster's configuration, which may use any known node.
+func (c *Cluster) NewPlacement() *adminclient.Placement {
+	return c.Pool.NewPlacement(c.listAddresses())
+}
+
+// ReportWarning calls OnWarning, if that is set.
+func (c *Cluster) ReportWarning(warning error) {
+	if c.OnWarning != nil {
+		c.OnWarning(warning)
+	}
+}
+
 // Close closes the client, but not Config.Pool.
 func (c *Cluster) Close() error {
 	c.stopDiscovery()

@@ -39,8 +39,8 @@ func (c *Cluster) HoldHistory(ctx context.Context, id uint64, timestamp client.T
 	if errors.Is(err, client.ErrHistoryExpired) || ctx.Err() != nil {
 		return nil, errors.Join(err, ctx.Err())
 	}
-	if err != nil && c.OnWarning != nil {
-		c.OnWarning(fmt.Errorf("the snapshot is not held yet, so it may expire with the history retention period: %w", err))
+	if err != nil {
+		c.ReportWarning(fmt.Errorf("the snapshot is not held yet, so it may expire with the history retention period: %w", err))
 	}
 	ctx, h.stopRenewals = context.WithCancel(ctx)
 	h.renewals.Go(func() {
@@ -53,8 +53,8 @@ func (c *Cluster) HoldHistory(ctx context.Context, id uint64, timestamp client.T
 				return
 			}
 			wasHeld := err == nil
-			if err = h.setDuration(ctx, gracePeriod+interval); err != nil && wasHeld && ctx.Err() == nil && c.OnWarning != nil {
-				c.OnWarning(fmt.Errorf("the hold of the snapshot was not renewed, and expires within grace_period=%v unless a retry succeeds: %w", gracePeriod, err))
+			if err = h.setDuration(ctx, gracePeriod+interval); err != nil && wasHeld && ctx.Err() == nil {
+				c.ReportWarning(fmt.Errorf("the hold of the snapshot was not renewed, and expires within grace_period=%v unless a retry succeeds: %w", gracePeriod, err))
 			}
 		}
 	})
@@ -90,7 +90,7 @@ func (h *Hold) Release(ctx context.Context) {
 }
 
 func (h *Hold) removeFromCluster(ctx context.Context) {
-	if err := h.setDuration(context.WithoutCancel(ctx), 0); err != nil && h.cluster.OnWarning != nil {
-		h.cluster.OnWarning(fmt.Errorf("the hold of the snapshot was not released, and may retain history until it expires: %w", err))
+	if err := h.setDuration(context.WithoutCancel(ctx), 0); err != nil {
+		h.cluster.ReportWarning(fmt.Errorf("the hold of the snapshot was not released, and may retain history until it expires: %w", err))
 	}
 }

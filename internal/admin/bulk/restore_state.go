@@ -64,3 +64,14 @@ func (c *Cluster) setRestoreWithin(ctx context.Context, attemptTimeout time.Dura
 	group.Wait()
 	return nil
 }
+
+// RecordRestoreParts adds finishedMask to the progress of a restore in partCount parts, and returns the union.
+func (c *Cluster) RecordRestoreParts(ctx context.Context, restoreID uint64, partCount int, finishedMask uint64) (recordedMask uint64, err error) {
+	request := &parakvv1.RecordRestorePartsRequest{RestoreId: restoreID, PartCount: uint32(partCount), FinishedPartMask: finishedMask}
+	err = c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
+		response, err := node.RecordRestoreParts(ctx, request)
+		recordedMask = response.GetFinishedPartMask()
+		return err
+	})
+	return recordedMask, err
+}

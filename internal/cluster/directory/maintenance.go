@@ -24,6 +24,8 @@ type Maintenance struct {
 	// HistoryStart is when that restore ended. A read below it is rejected, because
 	// it would return only a part of the backup.
 	HistoryStart hlc.Timestamp
+	// RestoreParts belongs to RestoreID, or to EndedRestoreID if that is zero.
+	RestoreParts RestoreParts
 }
 
 // HistoryHold keeps Timestamp readable until ExpiresAt. The expiry bounds the
@@ -53,6 +55,10 @@ func (m *Maintenance) code(c *codec.Codec, version uint8) {
 	if version >= 2 {
 		codec.Fixed(c, &m.HistoryStart)
 	}
+	if version >= 5 {
+		codec.Uint(c, &m.RestoreParts.Count)
+		codec.Fixed(c, &m.RestoreParts.FinishedMask)
+	}
 }
 
 // GetRestoreState returns a value that changes with each start and each end of a restore.
@@ -61,7 +67,7 @@ func (m *Maintenance) GetRestoreState() uint64 { return m.RestoreID ^ uint64(m.H
 // IsEqual reports whether both have the same holds and restore.
 func (m *Maintenance) IsEqual(other *Maintenance) bool {
 	return m.RestoreID == other.RestoreID && m.EndedRestoreID == other.EndedRestoreID && m.HistoryStart == other.HistoryStart &&
-		slices.Equal(m.HistoryHolds, other.HistoryHolds)
+		m.RestoreParts == other.RestoreParts && slices.Equal(m.HistoryHolds, other.HistoryHolds)
 }
 
 // FindHistoryHold returns the hold with id, or the zero value.
@@ -143,8 +149,8 @@ func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestam
 	case restoreID == d.Maintenance.EndedRestoreID:
 		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED,
 			"the restore of backup_id=%016x into this cluster has ended; restore into a new cluster", restoreID)
-	default:
-		next.Maintenance.RestoreID = restoreID
+	case d.Maintenance.RestoreID == 0:
+		next.Maintenance.RestoreID, next.Maintenance.RestoreParts = restoreID, RestoreParts{}
 	}
 	return next, nil
 }

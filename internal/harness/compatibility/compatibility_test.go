@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -35,17 +36,22 @@ func checkRows(t *testing.T, db *client.DB, expected []expectedRow) {
 
 func TestEarlierBackupsRestore(t *testing.T) {
 	runOnFixtures(t, func(t *testing.T, fixture string, expected expectedState) {
-		source, err := backup.Verify(t.Context(), filepath.Join(fixture, backupName), 1, nil)
-		testcheck.RequireNoError(t, err)
-		cluster := connectToNodes(t, servertest.StartCluster(t, servertest.Options{}).Endpoints)
-		testcheck.RequireNoError(t, source.Restore(t.Context(), cluster))
-		rows := slices.DeleteFunc(expected.Rows, func(row expectedRow) bool { return row.IsAfterBackup })
-		for index := range rows {
-			if source.FormatVersion == 1 {
-				rows[index].CommitTimestamp = source.SnapshotTimestamp
+		store := objectstore.Directory(filepath.Join(fixture, backupName))
+		for _, partCount := range []int{1, 2} {
+			cluster := connectToNodes(t, servertest.StartCluster(t, servertest.Options{}).Endpoints)
+			rows := slices.DeleteFunc(slices.Clone(expected.Rows), func(row expectedRow) bool { return row.IsAfterBackup })
+			for index := range partCount {
+				source, err := backup.VerifyPart(t.Context(), store, backup.Part{Number: index + 1, Count: partCount}, 1, nil)
+				testcheck.RequireNoError(t, err)
+				testcheck.RequireNoError(t, source.Restore(t.Context(), cluster))
+				for rowIndex := range rows {
+					if source.FormatVersion == 1 {
+						rows[rowIndex].CommitTimestamp = source.SnapshotTimestamp
+					}
+				}
 			}
+			checkRows(t, cluster.DB, rows)
 		}
-		checkRows(t, cluster.DB, rows)
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -131,7 +132,7 @@ func writeFixture(t *testing.T, fixture string) {
 	w.writeLedger("logged")
 	w.putRows(map[string][]byte{"compressed": []byte(strings.Repeat("entry", 1800))})
 	testcheck.RequireNoError(t, os.RemoveAll(fixture))
-	_, err = backup.Create(t.Context(), w.cluster, filepath.Join(fixture, backupName), backup.CreateOptions{})
+	_, err = backup.Create(t.Context(), w.cluster, objectstore.Directory(filepath.Join(fixture, backupName)), backup.CreateOptions{})
 	testcheck.RequireNoError(t, err)
 	w.isAfterBackup = true
 	w.strandTransaction()

@@ -123,9 +123,9 @@ func killCommandWhen(t *testing.T, description string, condition func() bool, ar
 	}
 }
 
-func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testing.T) {
-	source, directory, ctx := startTestCluster(t, 6, 0), t.TempDir(), newTestContext(t)
-	db, expected := connectToCluster(t, source, 0), map[string]string{}
+// importLedger returns the rows that it has written.
+func importLedger(t *testing.T, source *localcluster.Cluster) map[string]string {
+	expected := map[string]string{}
 	var input strings.Builder
 	for number := range ledgerAccountCount {
 		expected[makeLedgerKey("balance", number)] = strconv.Itoa(ledgerInitialBalance)
@@ -137,7 +137,12 @@ func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testin
 	importCommand := newCommand(t, "import", "--encoding=hex", formatEndpoints(source.ListNodes()...))
 	importCommand.Stdin = strings.NewReader(input.String())
 	checkNoError(t, importCommand.Run())
+	return expected
+}
 
+func TestKilledBackupUnderLoadRestoresAnExactLedgerIntoASmallerCluster(t *testing.T) {
+	source, directory, ctx := startTestCluster(t, 6, 0), t.TempDir(), newTestContext(t)
+	db, expected := connectToCluster(t, source, 0), importLedger(t, source)
 	var load ledgerLoad
 	var clients errgroup.Group
 	running, stopLoad := context.WithCancel(ctx)

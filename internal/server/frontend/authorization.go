@@ -42,9 +42,10 @@ var rolesByMethod = map[string]certs.Role{
 	parakvv1.Transactions_ListTransactions_FullMethodName: certs.RoleReader,
 
 	// A backup or an export then needs no certificate that can change data.
-	parakvv1.Bulk_ListRanges_FullMethodName:  certs.RoleReader,
-	parakvv1.Bulk_HoldHistory_FullMethodName: certs.RoleReader,
-	parakvv1.Bulk_GetRestore_FullMethodName:  certs.RoleReader,
+	parakvv1.Bulk_ListRanges_FullMethodName:     certs.RoleReader,
+	parakvv1.Bulk_HoldHistory_FullMethodName:    certs.RoleReader,
+	parakvv1.Bulk_GetRestore_FullMethodName:     certs.RoleReader,
+	parakvv1.Cluster_GetSettings_FullMethodName: certs.RoleReader,
 
 	parakvv1.KeyValue_CreateTransactionId_FullMethodName: certs.RoleWriter,
 	parakvv1.KeyValue_CommitBatch_FullMethodName:         certs.RoleWriter,
