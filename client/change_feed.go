@@ -45,6 +45,8 @@ type ChangeEvent struct {
 	Timestamp Timestamp
 	// Changes has each key within the spans that the transaction wrote, in key order.
 	Changes []Change
+	// DeletionCause is not zero if the cluster itself has committed the transaction, which then has only deletions.
+	DeletionCause DeletionCause
 	// StallCause is set in the events of a feed that cannot advance. It is text for an operator.
 	StallCause string
 }
@@ -146,7 +148,7 @@ func (f *changeFeed) yieldResponse(response *parakvv1.ReadChangesResponse) bool 
 			continue
 		}
 		f.partial = nil
-		if !f.yieldEvent(ChangeEvent{Timestamp: Timestamp(transaction.CommitTimestamp), Changes: changes}) {
+		if !f.yieldEvent(ChangeEvent{Timestamp: Timestamp(transaction.CommitTimestamp), Changes: changes, DeletionCause: DeletionCause(transaction.DeletionCause)}) {
 			return false
 		}
 	}

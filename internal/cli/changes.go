@@ -20,6 +20,8 @@ const (
 	stallWarningInterval = 10 * time.Second
 )
 
+var deletionCauseNames = map[client.DeletionCause]string{client.DeletedByExpiry: "expiry", client.DeletedByDeleteSpan: "delete-span"}
+
 func newChangesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "changes --after TIME",
@@ -117,7 +119,11 @@ func (p *changePrinter) printTransaction(event client.ChangeEvent) error {
 		}
 		line = append(strconv.AppendBool(append(line, `,"is_deleted":`...), change.IsDeleted), '}')
 	}
-	line = append(line, "]}\n"...)
+	line = append(line, ']')
+	if event.DeletionCause != 0 {
+		line = fmt.Appendf(line, `,"deletion_cause":%q`, deletionCauseNames[event.DeletionCause])
+	}
+	line = append(line, "}\n"...)
 	p.line = line
 	_, err := p.output.Write(line)
 	return err

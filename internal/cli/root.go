@@ -81,6 +81,8 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(),
 		newPutCommand(),
 		newDeleteCommand(),
+		newDeleteSpanCommand(),
+		newExpiryCommand(),
 		newScanCommand(),
 		newChangesCommand(),
 		newBatchCommand(),

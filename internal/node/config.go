@@ -32,8 +32,8 @@ type Environment interface {
 	// RequestLogSync asks for a sync that starts after this call. As an exception, it
 	// may call StartLogSync and FinishLogSync.
 	RequestLogSync(loop int)
-	// RunInBackground runs a task that blocks on the disk.
-	RunInBackground(task func())
+	// RunAndReport runs work, which blocks on the disk, in the background, and then report.
+	RunAndReport(work, report func())
 }
 
 // Config holds the parameters of a node. A zero size or count is the default.

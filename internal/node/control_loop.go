@@ -144,6 +144,7 @@ func (c *controlLoop) tick() {
 		c.placer.Tick()
 		c.verifier.Tick()
 	}
+	c.deleter.Tick()
 }
 
 func (c *controlLoop) flush() {
@@ -156,4 +157,6 @@ func (c *controlLoop) flush() {
 	}
 }
 
-func (c *controlLoop) finishBatch() time.Duration { return min(c.livenessDueAt, c.lagSampler.dueAt) }
+func (c *controlLoop) finishBatch() time.Duration {
+	return min(c.livenessDueAt, c.lagSampler.dueAt, c.deleter.GetNextTickTime())
+}

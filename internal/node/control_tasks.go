@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/control"
+	"github.com/lemonfield-pay/parakv/internal/node/expiry"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
@@ -27,6 +28,7 @@ type controlTasks struct {
 	diskMonitor    *control.DiskMonitor
 	orphanSweeper  *control.OrphanSweeper
 	verifier       *verification.Verifier
+	deleter        *expiry.Deleter
 	// checkpointer and collector are set once the log is open.
 	checkpointer *control.Checkpointer
 	collector    *control.Collector
@@ -50,6 +52,7 @@ func (c *controlLoop) createTasks(stored control.StoredDirectory) {
 	c.statistics = control.NewStatisticsCollector(c.taskLoop, n.config.SpanSizes)
 	c.diskMonitor = control.NewDiskMonitor(c.taskLoop, n.registry, n.config.ReadDiskUsage)
 	c.verifier = verification.NewVerifier(c.taskLoop, c.directoryCache, c.placer.IsLeading, n.config.MaxVerificationPause)
+	c.deleter = expiry.NewDeleter(c.taskLoop, c.directoryCache, c.router)
 	c.orphanSweeper = control.NewOrphanSweeper(c.taskLoop, n.registry)
 }
 

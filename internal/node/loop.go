@@ -101,10 +101,7 @@ func (l *loop) unlockAndWake() {
 }
 
 func (l *loop) runInBackground(work, done func()) {
-	l.node.environment.RunInBackground(func() {
-		work()
-		l.post(done)
-	})
+	l.node.environment.RunAndReport(work, func() { l.post(done) })
 }
 
 func (l *loop) appendLog(record []byte) raftlog.Position {

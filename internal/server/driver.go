@@ -231,7 +231,15 @@ func (d *driver) RequestLogSync(loop int) {
 	}
 }
 
-// RunInBackground implements node.Environment. A storage failure in task stops the node.
+// RunAndReport implements node.Environment.
+func (d *driver) RunAndReport(work, report func()) {
+	d.RunInBackground(func() {
+		work()
+		report()
+	})
+}
+
+// RunInBackground stops the node if task meets a storage error.
 func (d *driver) RunInBackground(task func()) {
 	d.tasks.Go(func() {
 		if err := catchStorageError(func() error { task(); return nil }); err != nil {

@@ -209,6 +209,7 @@ func (c tlsCluster) testConnectionKinds(t *testing.T) {
 // documentedRoles is the table of docs/security.md, by service or by method.
 var documentedRoles = map[certs.Role][]string{
 	certs.RoleReader: {
+		"Expiry.ListExpiryRules", "Expiry.CountRows",
 		"Tracing", "Transactions.ListTransactions", "ChangeFeed", "Health", "ServerReflection", "Monitoring", "Bulk.ListRanges", "Bulk.HoldHistory", "Bulk.GetRestore", "Cluster.GetSettings",
 		"KeyValue.GetCluster", "KeyValue.Get", "KeyValue.Scan", "KeyValue.OpenSnapshot", "KeyValue.Multiplex",
 	},

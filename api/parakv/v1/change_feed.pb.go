@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DeletionCause int32
+
+const (
+	DeletionCause_DELETION_CAUSE_UNSPECIFIED DeletionCause = 0
+	// An expiry rule.
+	DeletionCause_DELETION_CAUSE_EXPIRY DeletionCause = 1
+	// A call of Expiry.DeleteSpan.
+	DeletionCause_DELETION_CAUSE_DELETE_SPAN DeletionCause = 2
+)
+
+// Enum value maps for DeletionCause.
+var (
+	DeletionCause_name = map[int32]string{
+		0: "DELETION_CAUSE_UNSPECIFIED",
+		1: "DELETION_CAUSE_EXPIRY",
+		2: "DELETION_CAUSE_DELETE_SPAN",
+	}
+	DeletionCause_value = map[string]int32{
+		"DELETION_CAUSE_UNSPECIFIED": 0,
+		"DELETION_CAUSE_EXPIRY":      1,
+		"DELETION_CAUSE_DELETE_SPAN": 2,
+	}
+)
+
+func (x DeletionCause) Enum() *DeletionCause {
+	p := new(DeletionCause)
+	*p = x
+	return p
+}
+
+func (x DeletionCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeletionCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_parakv_v1_change_feed_proto_enumTypes[0].Descriptor()
+}
+
+func (DeletionCause) Type() protoreflect.EnumType {
+	return &file_parakv_v1_change_feed_proto_enumTypes[0]
+}
+
+func (x DeletionCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeletionCause.Descriptor instead.
+func (DeletionCause) EnumDescriptor() ([]byte, []int) {
+	return file_parakv_v1_change_feed_proto_rawDescGZIP(), []int{0}
+}
+
 type ReadChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The keys to report. No span means all keys.
@@ -155,7 +206,9 @@ type CommittedTransaction struct {
 	// One for each written key within the spans, in key order.
 	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Set if the next response starts with more changes of this transaction.
-	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Set if no client has committed the transaction. It then has only deletions.
+	DeletionCause DeletionCause `protobuf:"varint,4,opt,name=deletion_cause,json=deletionCause,proto3,enum=parakv.v1.DeletionCause" json:"deletion_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +262,13 @@ func (x *CommittedTransaction) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *CommittedTransaction) GetDeletionCause() DeletionCause {
+	if x != nil {
+		return x.DeletionCause
+	}
+	return DeletionCause_DELETION_CAUSE_UNSPECIFIED
 }
 
 type Change struct {
@@ -285,17 +345,22 @@ const file_parakv_v1_change_feed_proto_rawDesc = "" +
 	"\ftransactions\x18\x01 \x03(\v2\x1f.parakv.v1.CommittedTransactionR\ftransactions\x12-\n" +
 	"\x12resolved_timestamp\x18\x02 \x01(\x04R\x11resolvedTimestamp\x12\x1f\n" +
 	"\vstall_cause\x18\x03 \x01(\tR\n" +
-	"stallCause\"\x8d\x01\n" +
+	"stallCause\"\xce\x01\n" +
 	"\x14CommittedTransaction\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.parakv.v1.ChangeR\achanges\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"O\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\x12?\n" +
+	"\x0edeletion_cause\x18\x04 \x01(\x0e2\x18.parakv.v1.DeletionCauseR\rdeletionCause\"O\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted2\\\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted*j\n" +
+	"\rDeletionCause\x12\x1e\n" +
+	"\x1aDELETION_CAUSE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15DELETION_CAUSE_EXPIRY\x10\x01\x12\x1e\n" +
+	"\x1aDELETION_CAUSE_DELETE_SPAN\x10\x022\\\n" +
 	"\n" +
 	"ChangeFeed\x12N\n" +
 	"\vReadChanges\x12\x1d.parakv.v1.ReadChangesRequest\x1a\x1e.parakv.v1.ReadChangesResponse0\x01B9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
@@ -312,25 +377,28 @@ func file_parakv_v1_change_feed_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_change_feed_proto_rawDescData
 }
 
+var file_parakv_v1_change_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_parakv_v1_change_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_parakv_v1_change_feed_proto_goTypes = []any{
-	(*ReadChangesRequest)(nil),   // 0: parakv.v1.ReadChangesRequest
-	(*ReadChangesResponse)(nil),  // 1: parakv.v1.ReadChangesResponse
-	(*CommittedTransaction)(nil), // 2: parakv.v1.CommittedTransaction
-	(*Change)(nil),               // 3: parakv.v1.Change
-	(*Span)(nil),                 // 4: parakv.v1.Span
+	(DeletionCause)(0),           // 0: parakv.v1.DeletionCause
+	(*ReadChangesRequest)(nil),   // 1: parakv.v1.ReadChangesRequest
+	(*ReadChangesResponse)(nil),  // 2: parakv.v1.ReadChangesResponse
+	(*CommittedTransaction)(nil), // 3: parakv.v1.CommittedTransaction
+	(*Change)(nil),               // 4: parakv.v1.Change
+	(*Span)(nil),                 // 5: parakv.v1.Span
 }
 var file_parakv_v1_change_feed_proto_depIdxs = []int32{
-	4, // 0: parakv.v1.ReadChangesRequest.spans:type_name -> parakv.v1.Span
-	2, // 1: parakv.v1.ReadChangesResponse.transactions:type_name -> parakv.v1.CommittedTransaction
-	3, // 2: parakv.v1.CommittedTransaction.changes:type_name -> parakv.v1.Change
-	0, // 3: parakv.v1.ChangeFeed.ReadChanges:input_type -> parakv.v1.ReadChangesRequest
-	1, // 4: parakv.v1.ChangeFeed.ReadChanges:output_type -> parakv.v1.ReadChangesResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: parakv.v1.ReadChangesRequest.spans:type_name -> parakv.v1.Span
+	3, // 1: parakv.v1.ReadChangesResponse.transactions:type_name -> parakv.v1.CommittedTransaction
+	4, // 2: parakv.v1.CommittedTransaction.changes:type_name -> parakv.v1.Change
+	0, // 3: parakv.v1.CommittedTransaction.deletion_cause:type_name -> parakv.v1.DeletionCause
+	1, // 4: parakv.v1.ChangeFeed.ReadChanges:input_type -> parakv.v1.ReadChangesRequest
+	2, // 5: parakv.v1.ChangeFeed.ReadChanges:output_type -> parakv.v1.ReadChangesResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_change_feed_proto_init() }
@@ -344,13 +412,14 @@ func file_parakv_v1_change_feed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_change_feed_proto_rawDesc), len(file_parakv_v1_change_feed_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_parakv_v1_change_feed_proto_goTypes,
 		DependencyIndexes: file_parakv_v1_change_feed_proto_depIdxs,
+		EnumInfos:         file_parakv_v1_change_feed_proto_enumTypes,
 		MessageInfos:      file_parakv_v1_change_feed_proto_msgTypes,
 	}.Build()
 	File_parakv_v1_change_feed_proto = out.File

@@ -161,6 +161,11 @@ func (m *CommittedTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletionCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionCause))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsPartial {
 		i--
 		if m.IsPartial {
@@ -310,6 +315,9 @@ func (m *CommittedTransaction) SizeVT() (n int) {
 	}
 	if m.IsPartial {
 		n += 2
+	}
+	if m.DeletionCause != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionCause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -697,6 +705,25 @@ func (m *CommittedTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPartial = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionCause", wireType)
+			}
+			m.DeletionCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionCause |= DeletionCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1223,6 +1250,25 @@ func (m *CommittedTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsPartial = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionCause", wireType)
+			}
+			m.DeletionCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionCause |= DeletionCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

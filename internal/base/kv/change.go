@@ -11,6 +11,8 @@ type Change struct {
 	Timestamp  hlc.Timestamp
 	Key, Value []byte
 	IsDeleted  bool
+	// DeletionCause is the same in all changes of a transaction.
+	DeletionCause DeletionCause
 }
 
 // Code implements codec.Value. A decoded Change aliases the input.
@@ -19,4 +21,9 @@ func (m *Change) Code(c *codec.Codec) {
 	c.Bytes(&m.Key)
 	c.Bytes(&m.Value)
 	c.Bool(&m.IsDeleted)
+	if m.IsDeleted {
+		m.DeletionCause.Code(c)
+	} else if c.IsDecoding() {
+		m.DeletionCause = 0
+	}
 }

@@ -142,6 +142,15 @@ var (
 	ChangeFeedStalled = defineEvent("change_feed_stalled")
 )
 
+// Events of expiry rules and span deletions.
+var (
+	RowExpired          = defineEvent("row_expired")
+	SpanRowDeleted      = defineEvent("span_row_deleted")
+	ExpiryPageRead      = defineEvent("expiry_page_read")
+	DeletionSkippedLock = defineEvent("deletion_skipped_lock")
+	DeletionPostponed   = defineEvent("deletion_postponed")
+)
+
 // Events of handovers.
 var (
 	HandoverFrozen    = defineEvent("handover_frozen")

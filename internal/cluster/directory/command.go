@@ -27,6 +27,9 @@ const (
 	holdSubjectCount = 2 * maxHistoryHoldCount
 )
 
+// ExpirySubject is the Command.Subject of the expiry rules.
+const ExpirySubject = firstHoldSubject + holdSubjectCount
+
 // GetHoldSubject returns the Command.Subject of the history hold with holdID.
 func GetHoldSubject(holdID uint64) kv.NodeID {
 	return firstHoldSubject + kv.NodeID(holdID%holdSubjectCount)

@@ -69,6 +69,8 @@ type Directory struct {
 	Ranges []Range
 
 	Maintenance Maintenance
+	// ExpiryRules are sorted by prefix, and no prefix starts with another.
+	ExpiryRules []ExpiryRule
 	// Abandonments are in order of version.
 	Abandonments []Abandonment
 	// Commands have distinct subjects.

@@ -10,7 +10,7 @@ import (
 )
 
 // formatVersion 1 lacks Maintenance.HistoryStart, 2 lacks Abandonments, 3 lacks Commands, and 4 lacks
-// ActiveVersion, Settings.ChangeRetention and Settings.MaxBlockingTime. All are still decoded.
+// ActiveVersion, ExpiryRules, Settings.ChangeRetention and Settings.MaxBlockingTime. All are still decoded.
 const formatVersion = 5
 
 // quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
@@ -51,6 +51,9 @@ func (d *Directory) codeFields(c *codec.Codec) {
 	}
 	if version >= 4 {
 		codec.Slice(c, &d.Commands, (*Command).Code)
+	}
+	if version >= 5 {
+		codec.Slice(c, &d.ExpiryRules, (*ExpiryRule).Code)
 	}
 	codec.Slice(c, &d.Nodes, (*Node).Code)
 	codec.Slice(c, &d.Groups, (*Group).Code)

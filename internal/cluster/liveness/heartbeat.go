@@ -79,6 +79,9 @@ func (t *Tracker) SetDirectory(d *directory.Directory) {
 	for _, hold := range d.Maintenance.HistoryHolds {
 		maxRetention = max(maxRetention, hold.Duration)
 	}
+	for _, rule := range d.ExpiryRules {
+		maxRetention = max(maxRetention, rule.Age)
+	}
 	t.stepDetector.setMaxRetention(maxRetention)
 }
 

@@ -192,6 +192,13 @@ func (h *host) WakeLoop(loop int) {
 
 func (h *host) RunInBackground(task func()) { *h.backgroundTasks.push(h.now + backgroundDelay) = task }
 
+func (h *host) RunAndReport(work, report func()) {
+	h.RunInBackground(func() {
+		work()
+		report()
+	})
+}
+
 func (h *host) RequestLogSync(int) {
 	if h.isSyncRequested = true; !h.isSyncing {
 		h.isSyncing = true

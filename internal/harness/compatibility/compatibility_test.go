@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -68,6 +69,9 @@ func TestEarlierDataDirectoriesOpenWhole(t *testing.T) {
 			if err != nil || result != (client.OutcomeResult{Outcome: client.OutcomeCommitted, CommitTimestamp: transaction.CommitTimestamp}) {
 				t.Errorf("outcome=%+v error=%v, expected %+v", result, err, transaction)
 			}
+		}
+		if rules, err := cluster.DB.ListExpiryRules(t.Context()); err != nil || !reflect.DeepEqual(rules, expected.ExpiryRules) {
+			t.Errorf("expiry_rules=%v error=%v, expected %v", rules, err, expected.ExpiryRules)
 		}
 		for _, id := range expected.IncompleteIDs {
 			if result, err := cluster.DB.GetOutcome(t.Context(), id); err != nil || result.Outcome != client.OutcomeAborted {

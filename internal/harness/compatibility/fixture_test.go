@@ -51,6 +51,7 @@ type expectedState struct {
 	Transactions []expectedTransaction `json:"transactions"`
 	// IncompleteIDs were STAGING with a write that was never replicated, so they must abort.
 	IncompleteIDs []client.TransactionID `json:"incomplete_transaction_ids,omitempty"`
+	ExpiryRules   []client.ExpiryRule    `json:"expiry_rules,omitempty"`
 }
 
 type expectedRow struct {

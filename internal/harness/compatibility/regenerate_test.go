@@ -130,6 +130,12 @@ func writeFixture(t *testing.T, fixture string) {
 	_, err = parakvv1.NewPlacementClient(connection).SplitRanges(t.Context(), &parakvv1.SplitRangesRequest{Keys: [][]byte{[]byte("logged")}})
 	testcheck.RequireNoError(t, err)
 	w.writeLedger("logged")
+	w.ExpiryRules = []client.ExpiryRule{{Prefix: []byte("logged"), Age: fixtureRetention}}
+	testcheck.RequireNoError(t, w.cluster.DB.SetExpiryRule(t.Context(), w.ExpiryRules[0]))
+	w.putRows(map[string][]byte{"purged": []byte("1")})
+	_, err = w.cluster.DB.DeleteSpan(t.Context(), client.RowSelection{Prefix: []byte("purged")})
+	testcheck.RequireNoError(t, err)
+	delete(w.rows, "purged")
 	w.putRows(map[string][]byte{"compressed": []byte(strings.Repeat("entry", 1800))})
 	testcheck.RequireNoError(t, os.RemoveAll(fixture))
 	_, err = backup.Create(t.Context(), w.cluster, objectstore.Directory(filepath.Join(fixture, backupName)), backup.CreateOptions{})

@@ -42,6 +42,8 @@ const (
 	KindLinearizability Kind = "linearizability"
 	// KindFeed is a change feed that differs from the committed transactions.
 	KindFeed Kind = "feed"
+	// KindDeletion is a row that an expiry rule or a span deletion has wrongly deleted or kept.
+	KindDeletion Kind = "deletion"
 )
 
 // Violation is one broken guarantee.
@@ -119,6 +121,12 @@ func Check(history History) *Report {
 	c.runConcurrently((*checker).checkReplay, (*checker).checkFreshness, (*checker).checkBalances, (*checker).checkDependencies, (*checker).checkLinearizability)
 	for _, feed := range history.Feeds {
 		c.checkFeed(feed)
+	}
+	if slices.ContainsFunc(c.writers, func(t *transaction) bool { return t.DeletionCause != 0 }) {
+		c.checkDeletions(history.DeletionPermits)
+	}
+	for _, promise := range history.DeletionPromises {
+		c.checkDeletionPromise(promise)
 	}
 	return &c.report
 }

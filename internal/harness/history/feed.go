@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
 // Feed is what one consumer of the change feed received, over all its restarts.
@@ -26,6 +28,8 @@ type FeedTransaction struct {
 type Change struct {
 	Key, Value string
 	IsDeleted  bool
+	// DeletionCause is that of the transaction.
+	DeletionCause parakvv1.DeletionCause
 }
 
 func (f *Feed) containsKey(key string) bool {
@@ -63,7 +67,7 @@ func (c *checker) applyWriter(state []content, writer *transaction) (changes []C
 	}
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
-		changes = append(changes, Change{Key: c.keys.sorted[key], Value: state[key].value, IsDeleted: !state[key].exists})
+		changes = append(changes, Change{Key: c.keys.sorted[key], Value: state[key].value, IsDeleted: !state[key].exists, DeletionCause: writer.DeletionCause})
 	}
 	return changes
 }

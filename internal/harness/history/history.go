@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+)
 
 // Timestamp is a commit or read timestamp as the store reported it.
 type Timestamp uint64
@@ -14,6 +18,9 @@ type History struct {
 	OutcomeRetention time.Duration
 	// Feeds are what the consumers of the change feed received.
 	Feeds []*Feed
+	// These bound the transactions with a DeletionCause from above and from below.
+	DeletionPermits  []*DeletionPermit
+	DeletionPromises []DeletionPromise
 }
 
 // Transaction is one attempt of a batch or interactive transaction. A read or
@@ -41,6 +48,8 @@ type Transaction struct {
 	LostContact bool
 	// Responses are the results of GetOutcome calls at any time.
 	Responses []Response
+	// DeletionCause is set for a transaction that the cluster itself has committed.
+	DeletionCause parakvv1.DeletionCause
 }
 
 // Result is what the client was told about a transaction.

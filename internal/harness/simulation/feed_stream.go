@@ -82,7 +82,7 @@ func (s *FeedStream) advanceMerger() {
 func (s *FeedStream) recordResponse(response *parakvv1.ReadChangesResponse) {
 	for _, transaction := range response.Transactions {
 		for _, change := range transaction.Changes {
-			s.partial = append(s.partial, history.Change{Key: string(change.Key), Value: string(change.Value), IsDeleted: change.IsDeleted})
+			s.partial = append(s.partial, history.Change{Key: string(change.Key), Value: string(change.Value), IsDeleted: change.IsDeleted, DeletionCause: transaction.DeletionCause})
 		}
 		if !transaction.IsPartial {
 			s.Feed.Transactions = append(s.Feed.Transactions, history.FeedTransaction{CommitTimestamp: history.Timestamp(transaction.CommitTimestamp), Changes: s.partial})

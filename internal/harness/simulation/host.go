@@ -29,6 +29,8 @@ type Host struct {
 	FixedSyncDelay time.Duration
 	// BackgroundDelay is added to each background task, such as an import or a flush.
 	BackgroundDelay time.Duration
+	// BackgroundResultDelay is the time from the work of such a task until its loop learns of the result.
+	BackgroundResultDelay time.Duration
 	// IsNextStartKilled kills the next process once it has replaced its run record, before its store has the run.
 	IsNextStartKilled bool
 	// FreeDiskBytes is what the node measures. Zero is an empty disk.

@@ -250,7 +250,19 @@ func (p *process) stallLoop(loop int, duration time.Duration) {
 	p.WakeLoop(loop)
 }
 
-// RunInBackground implements node.Environment.
+// RunAndReport implements node.Environment.
+func (p *process) RunAndReport(work, report func()) {
+	p.RunInBackground(func() {
+		work()
+		if delay := p.host.BackgroundResultDelay; delay > 0 {
+			p.schedule(delay, report)
+		} else {
+			report()
+		}
+	})
+}
+
+// RunInBackground runs task after a random delay, unless the disk is stalled.
 func (p *process) RunInBackground(task func()) {
 	p.scheduleAfterDisk(p.host.BackgroundDelay+p.cluster.random.sampleDuration(100*time.Microsecond, 30*time.Millisecond), task)
 }

@@ -19,6 +19,7 @@ const (
 	streamFeedScenario
 	streamFeedConsumers
 	streamVerification
+	streamDeletions
 )
 
 type random struct{ *rand.Rand }

@@ -39,6 +39,8 @@ type run struct {
 	// feeds has the current feed of each of feedConsumers, and those that a gap has ended.
 	feedConsumers []*feedConsumer
 	feeds         []*history.Feed
+	// deletions is nil in a run without expiry rules and span deletions.
+	deletions *deletionOperator
 }
 
 // Run executes the scenario of the seed and returns the first broken guarantee
@@ -77,6 +79,7 @@ func (r *run) executePhases() error {
 		return fmt.Errorf("start: %w", err)
 	}
 	r.startFeedConsumers()
+	r.startDeletionOperator()
 	if err := r.runClient(clientTimeout, (*client).openAccounts); err != nil {
 		return fmt.Errorf("open accounts: %w", err)
 	}
@@ -109,6 +112,9 @@ func (r *run) executePhases() error {
 		if err := r.executeRowGapRound(); err != nil {
 			return fmt.Errorf("row gaps: %w", err)
 		}
+	}
+	if err := r.deletions.finishDeletions(); err != nil {
+		return fmt.Errorf("expiry: %w", err)
 	}
 	if err := r.runClient(clientTimeout, (*client).auditStore); err != nil {
 		return fmt.Errorf("final audit: %w", err)
@@ -228,6 +234,7 @@ func (r *run) checkHistory() error {
 	for _, t := range r.workload.attempts {
 		recorded.Transactions = append(recorded.Transactions, &t.Transaction)
 	}
+	r.deletions.addDeletions(&recorded)
 	report := history.Check(recorded)
 	r.workload.counts["commit_inferred_from_read"] = uint64(report.InferredCount)
 	r.workload.counts["linearized_key"] = uint64(report.LinearizedKeyCount)

@@ -34,6 +34,7 @@ const (
 	KindClockEcho
 	KindReadChanges
 	KindWatchAdds
+	KindDeleteRows
 )
 
 // Other messages to a replica.
@@ -76,6 +77,7 @@ const (
 	KindBatchResult
 	KindClockProbe
 	KindChangesResult
+	KindDeleteRowsResult
 )
 
 // Messages to a coordinator or to the control loop.

@@ -179,7 +179,7 @@ func (c *DirectoryCache) storeChanges(changes [][]byte, isFromUnlistedNode bool)
 // own log is the authority on them.
 func needsFlush(previous, next *directory.Directory) bool {
 	return previous.Settings != next.Settings || !slices.Equal(previous.Nodes, next.Nodes) || !previous.Maintenance.IsEqual(&next.Maintenance) ||
-		previous.IsRestoreProvisional() != next.IsRestoreProvisional()
+		previous.IsRestoreProvisional() != next.IsRestoreProvisional() || !slices.Equal(previous.ExpiryRules, next.ExpiryRules)
 }
 
 // publishCommitted runs one flush at a time, which covers all changes before its start.

@@ -33,6 +33,9 @@ var rolesByMethod = map[string]certs.Role{
 
 	parakvv1.ChangeFeed_ReadChanges_FullMethodName: certs.RoleReader,
 
+	parakvv1.Expiry_ListExpiryRules_FullMethodName: certs.RoleReader,
+	parakvv1.Expiry_CountRows_FullMethodName:       certs.RoleReader,
+
 	parakvv1.Monitoring_SampleNode_FullMethodName:         certs.RoleReader,
 	parakvv1.Monitoring_ListGroups_FullMethodName:         certs.RoleReader,
 	parakvv1.Monitoring_InspectTransaction_FullMethodName: certs.RoleReader,

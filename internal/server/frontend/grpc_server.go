@@ -48,6 +48,7 @@ func (f *Frontend) NewGRPCServer(interceptCall grpc.UnaryServerInterceptor) *grp
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	parakvv1.RegisterKeyValueServer(limitingRegistrar{grpcServer}, &keyValueService{frontend: f})
+	parakvv1.RegisterExpiryServer(grpcServer, &expiryService{frontend: f})
 	parakvv1.RegisterChangeFeedServer(grpcServer, &changeFeedService{frontend: f})
 	return grpcServer
 }

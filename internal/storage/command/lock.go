@@ -86,6 +86,8 @@ type Prepare struct {
 	IsUnstaged bool
 	// Generation is the group's in the directory that routed the request.
 	Generation kv.HandoverID
+	// DeletionCause is set in a one-entry Prepare of deletions that the leaseholder has created.
+	DeletionCause kv.DeletionCause
 }
 
 // HasRecord reports whether the Prepare creates the record or the outcome.
@@ -123,6 +125,7 @@ const (
 	flagOneEntry
 	flagGeneration
 	flagUnstaged
+	flagDeletionCause
 )
 
 func (m *Prepare) getFlags() (flags uint8) {
@@ -141,6 +144,9 @@ func (m *Prepare) getFlags() (flags uint8) {
 	if m.IsUnstaged {
 		flags |= flagUnstaged
 	}
+	if m.DeletionCause != 0 {
+		flags |= flagDeletionCause
+	}
 	return flags
 }
 
@@ -149,6 +155,7 @@ func (m *Prepare) Code(c *codec.Codec) {
 	flags := m.getFlags()
 	if c.Byte(&flags); c.IsDecoding() {
 		m.ReadSpans, m.ReadTimestamp, m.OneEntry, m.Generation = m.ReadSpans[:0], 0, flags&flagOneEntry != 0, 0
+		m.DeletionCause = 0
 		if m.IsUnstaged = flags&flagUnstaged != 0; flags&flagStaging == 0 {
 			m.Staging = nil
 		} else if m.Staging == nil {
@@ -168,6 +175,9 @@ func (m *Prepare) Code(c *codec.Codec) {
 	}
 	if flags&flagGeneration != 0 {
 		codec.Uint(c, &m.Generation)
+	}
+	if flags&flagDeletionCause != 0 {
+		m.DeletionCause.Code(c)
 	}
 }
 

@@ -14,6 +14,13 @@ func (s *Session) PutChange(key []byte, version kv.Version) {
 	s.batch.PutRow(s.keyBuffer, s.valueBuffer)
 }
 
+// PutDeletionChange is PutChange for a deletion with a cause.
+func (s *Session) PutDeletionChange(key []byte, timestamp hlc.Timestamp, cause kv.DeletionCause) {
+	s.keyBuffer = rowcodec.AppendChangeKey(s.keyBuffer[:0], key, timestamp)
+	s.valueBuffer = rowcodec.AppendDeletionCause(s.valueBuffer[:0], cause)
+	s.batch.PutRow(s.keyBuffer, s.valueBuffer)
+}
+
 // ExpireChanges lets the next Collection remove the change rows below horizon.
 func (s *Store) ExpireChanges(horizon hlc.Timestamp) { s.raiseHorizons(Horizons{Change: horizon}) }
 
@@ -92,11 +99,11 @@ func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *chang
 			if err != nil {
 				return err
 			}
-			version, err := rowcodec.DecodeVersion(row.Timestamp, value)
+			change, err := rowcodec.DecodeChange(row, value)
 			if err != nil {
 				return err
 			}
-			builder.addChange(kv.Change{Timestamp: row.Timestamp, Key: row.Key, Value: version.Value, IsDeleted: !version.Exists})
+			builder.addChange(change)
 		}
 		valid = iterator.Next()
 	}

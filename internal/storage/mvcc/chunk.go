@@ -75,6 +75,8 @@ func (i *chunkItem) validateEncoding() error {
 	case err != nil:
 	case row.Space == rowcodec.KeyspaceOutcome:
 		_, err = rowcodec.DecodeOutcome(i.value)
+	case row.Space == rowcodec.KeyspaceChange:
+		_, err = rowcodec.DecodeChange(row, i.value)
 	default:
 		_, err = rowcodec.DecodeVersion(row.Timestamp, i.value)
 	}

@@ -102,6 +102,7 @@ func (b *responseBuilder) addChange(change *kv.Change) {
 	if b.transaction.GetCommitTimestamp() != uint64(change.Timestamp) {
 		const usualChangeCount = 12
 		b.transaction = &parakvv1.CommittedTransaction{CommitTimestamp: uint64(change.Timestamp), Changes: make([]*parakvv1.Change, 0, usualChangeCount)}
+		b.transaction.DeletionCause = parakvv1.DeletionCause(change.DeletionCause)
 		b.response.Transactions = append(b.response.Transactions, b.transaction)
 	}
 	if len(b.unusedChanges) == 0 {

@@ -24,7 +24,7 @@ type ChangeRecording struct {
 // IsEnabled reports whether new versions get change rows.
 func (r ChangeRecording) IsEnabled() bool { return r.Start != 0 }
 
-// storeVersion is the only function that writes versions. isInsertion is as in mvcc.Session.Insert.
+// storeVersion and storeDeletion are the only functions that write versions. isInsertion is as in mvcc.Session.Insert.
 func (s *State) storeVersion(key []byte, version kv.Version, isInsertion bool) {
 	if isInsertion {
 		s.session.Insert(key, version)
@@ -33,6 +33,14 @@ func (s *State) storeVersion(key []byte, version kv.Version, isInsertion bool) {
 	}
 	if s.ownership.Recording.IsEnabled() {
 		s.session.PutChange(key, version)
+	}
+}
+
+// storeDeletion is storeVersion for a deletion with a cause, which only its change row records.
+func (s *State) storeDeletion(key []byte, timestamp hlc.Timestamp, cause kv.DeletionCause) {
+	s.session.Put(key, kv.Version{Timestamp: timestamp})
+	if s.ownership.Recording.IsEnabled() {
+		s.session.PutDeletionChange(key, timestamp, cause)
 	}
 }
 

@@ -294,6 +294,8 @@ func (s *State) commitWrites(lock *command.Lock, commitTimestamp hlc.Timestamp, 
 		case commitTimestamp == 0 || (latest != nil && latest[string(write.Key)] != lock.Prepare.Sequence):
 		case write.Effect == kv.EffectAdd:
 			s.counters.findCounter(write.Key).insertDelta(commitTimestamp, write.Delta, s.metrics)
+		case lock.Prepare.DeletionCause != 0:
+			s.storeDeletion(write.Key, commitTimestamp, lock.Prepare.DeletionCause)
 		case write.Overwrites():
 			s.storeWrite(write, commitTimestamp)
 		}

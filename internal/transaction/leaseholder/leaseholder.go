@@ -109,6 +109,10 @@ type Leaseholder struct {
 	writeUsage
 	// isRecordingProposed is set while a SetChangeRecording is not applied.
 	isRecordingProposed bool
+	// checkedPrepare is set during the first evaluation of a Prepare whose conditions deletePage has checked.
+	checkedPrepare *wire.Prepare
+	// hasTermEnded is set by Close. The replica may have a lease again, in a later term.
+	hasTermEnded bool
 	// criticalDiskDeadline is when Prepares stop waiting for a critical disk, or for a majority without a full one, or zero.
 	criticalDiskDeadline time.Duration
 }
@@ -164,6 +168,8 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 		l.handleRead(body, body.Reader, caller)
 	case *wire.ReadClock:
 		l.handleRead(body, body.Reader, caller)
+	case *wire.DeleteRows:
+		l.handleDeleteRows(body, caller)
 	case *wire.ReadChanges:
 		l.handleReadChanges(body, caller)
 	case *wire.WatchAdds:
@@ -220,6 +226,7 @@ func (l *Leaseholder) RedirectCallers() {
 
 // Close ends the term.
 func (l *Leaseholder) Close() {
+	l.hasTermEnded = true
 	l.RedirectCallers()
 	for _, p := range l.participantOrder {
 		l.cancelRecovery(p.participant)

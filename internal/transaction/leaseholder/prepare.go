@@ -151,7 +151,7 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
 		committed = append(committed, locktable.Balance{})
-		if write.Requires == 0 || l.locks.IsSuperseded(r.Owner, write.Key, lock.Prepare.Sequence) {
+		if write.Requires == 0 || prepare == l.checkedPrepare || l.locks.IsSuperseded(r.Owner, write.Key, lock.Prepare.Sequence) {
 			continue
 		}
 		if write.IsCommutative() {

@@ -6,6 +6,9 @@ import "github.com/lemonfield-pay/parakv/internal/network/wire"
 func (l *Leaseholder) sampleKeys(body wire.Message) {
 	switch body := body.(type) {
 	case *wire.Prepare:
+		if body.DeletionCause != 0 {
+			return // A split would not spread this load, which moves through the keys.
+		}
 		for index := range body.Writes {
 			l.Sampler.ObserveKey(body.Writes[index].Key, l.Context.Random)
 		}

@@ -5,13 +5,14 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 // A change row is a copy of a version that sorts by time first:
 //
 //	KeyspaceChange, period of the timestamp, key, 0x00, version suffix
 //
-// Its value is that of the version. Within a period the rows sort by key, so a reader seeks past other spans.
+// Its value is that of the version, or for a deletion with a cause deletionCauseMarker and that cause. Within a period the rows sort by key, so a reader seeks past other spans.
 
 // ChangePeriod numbers intervals of 2^16 microseconds, which is about 66 ms.
 type ChangePeriod uint64
@@ -44,4 +45,18 @@ func AppendChangeKey(buffer, key []byte, timestamp hlc.Timestamp) []byte {
 // MakeChangeBounds returns the periods that have the changes from first through last.
 func MakeChangeBounds(first, last hlc.Timestamp) Bounds {
 	return Bounds{Lower: AppendChangePrefix(nil, GetChangePeriod(first), nil), Upper: AppendChangePrefix(nil, GetChangePeriod(last)+1, nil)}
+}
+
+// AppendDeletionCause appends the value of the change row of a deletion with that cause.
+func AppendDeletionCause(buffer []byte, cause kv.DeletionCause) []byte {
+	return append(buffer, deletionCauseMarker, byte(cause))
+}
+
+// DecodeChange returns a change that aliases row and encodedValue.
+func DecodeChange(row RowKey, encodedValue []byte) (kv.Change, error) {
+	if len(encodedValue) == 2 && encodedValue[0] == deletionCauseMarker {
+		return kv.Change{Timestamp: row.Timestamp, Key: row.Key, IsDeleted: true, DeletionCause: kv.DeletionCause(encodedValue[1])}, nil
+	}
+	version, err := DecodeVersion(row.Timestamp, encodedValue)
+	return kv.Change{Timestamp: row.Timestamp, Key: row.Key, Value: version.Value, IsDeleted: !version.Exists}, err
 }

@@ -16,6 +16,8 @@ const (
 	existsMarker        = 1
 	restoredMarker      = 2
 	restoredHeaderBytes = 1 + 8
+	// deletionCauseMarker occurs only in change rows.
+	deletionCauseMarker = 3
 )
 
 func AppendVersionValue(buffer []byte, version kv.Version) []byte {

@@ -1,0 +1,24 @@
+package node
+
+import (
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/node/expiry"
+)
+
+// ReplaceExpiryRule is directory.Directory.ReplaceExpiryRule for the cluster, with the precondition
+// of ChangeSettings. Any goroutine may call it.
+func (n *Node) ReplaceExpiryRule(rule directory.ExpiryRule, observedVersion uint64, done func(*parakvv1.Error)) {
+	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
+		next, failure := current.ReplaceExpiryRule(rule)
+		if failure != nil {
+			return nil, failure
+		}
+		return next, recordCommand(next, directory.ExpirySubject, observedVersion)
+	}, func(current, _ *directory.Directory) bool { return current.GetExpiryAge(rule.Prefix) == rule.Age }, done)
+}
+
+// StartSpanDeletion is expiry.Deleter.StartSpanDeletion.
+func (n *Node) StartSpanDeletion(selection expiry.Selection, done func(expiry.Progress)) *expiry.SpanDeletion {
+	return n.control.deleter.StartSpanDeletion(selection, done)
+}
