@@ -159,6 +159,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} repaired rows or routes. Earlier reads of those keys may have been wrong."
 
+      - alert: ParakvNodeIDsRunningOut
+        expr: min(parakv_remaining_node_ids{job="parakv"}) < 1000
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has {{ $value }} node IDs left. Without one, no empty node can join."
+
       - alert: ParakvCertificateExpiring
         expr: parakv_certificate_expiry_timestamp_seconds{job="parakv"} - time() < 14 * 86400
         labels: {severity: warning}

@@ -8,6 +8,7 @@ tests:
       - {series: 'up{job="parakv", instance="a"}', values: 1x60}
       - {series: 'parakv_ready{job="parakv", instance="a"}', values: 1x60}
       - {series: 'parakv_ranges{job="parakv", instance="a"}', values: 100x60}
+      - {series: 'parakv_remaining_node_ids{job="parakv", instance="a"}', values: 4000x60}
       - {series: 'parakv_leased_ranges{job="parakv", instance="a"}', values: 100x60}
       - {series: 'parakv_under_replicated_groups{job="parakv", instance="a"}', values: 0x60}
       - {series: 'parakv_disk_full{job="parakv", instance="a"}', values: 0x60}
@@ -43,6 +44,7 @@ tests:
       - {series: 'up{job="parakv", instance="b"}', values: 0x60}
       - {series: 'parakv_ready{job="parakv", instance="a"}', values: 0x60}
       - {series: 'parakv_ranges{job="parakv", instance="a"}', values: 100x60}
+      - {series: 'parakv_remaining_node_ids{job="parakv", instance="a"}', values: 999x60}
       - {series: 'parakv_leased_ranges{job="parakv", instance="a"}', values: 60x60}
       - {series: 'parakv_under_replicated_groups{job="parakv", instance="a"}', values: 2x60}
       - {series: 'parakv_disk_full{job="parakv", instance="a"}', values: 1x60}
@@ -94,6 +96,7 @@ tests:
           - {labels: '{alertname="ParakvDiskCorruption"}', value: 1}
           - {labels: '{alertname="ParakvReplicasDiffer"}', value: 1}
           - {labels: '{alertname="ParakvDifferenceRepaired"}', value: 1}
+          - {labels: '{alertname="ParakvNodeIDsRunningOut"}', value: 1}
           - {labels: '{alertname="ParakvCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ParakvStoreBacklog"}', value: 1}
           - {labels: '{alertname="ParakvWriteStalls"}', value: 1}

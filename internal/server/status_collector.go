@@ -9,6 +9,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
@@ -24,11 +25,12 @@ var (
 // gaugeSource is what the gauges of one scrape are read from.
 type gaugeSource struct {
 	*parakvv1.GetNodeStatusResponse
-	rangeCount    int
-	oldestLockAge time.Duration
-	admission     node.AdmissionState
-	readiness     node.Readiness
-	transactions  *parakvv1.ListTransactionsResponse
+	rangeCount           int
+	remainingNodeIDCount int
+	oldestLockAge        time.Duration
+	admission            node.AdmissionState
+	readiness            node.Readiness
+	transactions         *parakvv1.ListTransactionsResponse
 }
 
 type gauge struct {
@@ -42,6 +44,7 @@ func defineGauge[Value int | uint32 | uint64 | float64](name, help string, read 
 
 var gauges = []gauge{
 	defineGauge("parakv_ranges", "Ranges in the whole cluster.", func(s gaugeSource) int { return s.rangeCount }),
+	defineGauge("parakv_remaining_node_ids", "Node IDs that the cluster has left. Each start with an empty data directory uses one.", func(s gaugeSource) int { return s.remainingNodeIDCount }),
 	defineGauge("parakv_replicas", "Replicas of data groups on this node.", gaugeSource.GetReplicaCount),
 	defineGauge("parakv_unconfirmed_replicas", "Restarted voters on this node that do not count until other voters have reported.", func(s gaugeSource) int { return s.readiness.UnconfirmedCount }),
 	defineGauge("parakv_lagging_replicas", "Voters on this node that are catching up after a restart, or are being rebuilt.", func(s gaugeSource) int { return s.readiness.LaggingCount }),
@@ -117,6 +120,7 @@ func (c statusCollector) readSource(d *driver) (source gaugeSource, err error) {
 		return source, err
 	}
 	source.rangeCount, source.admission = len(d.node.GetDirectory().Ranges), d.node.GetAdmissionState()
+	source.remainingNodeIDCount = hlc.MaxNodeID - len(d.node.GetDirectory().Nodes)
 	locks, err := d.listLocks(ctx, node.LockQuery{Limit: 1})
 	for _, holder := range locks.GetHolders() {
 		source.oldestLockAge = time.Duration(holder.AgeMicroseconds) * time.Microsecond
