@@ -32,7 +32,7 @@ the work, and the last one opens the cluster.`,
 	location := addLocationFlags(command)
 	var part backup.Part
 	command.Flags().Var((*partFlag)(&part), "part", "restore only share I of N, beside the processes that restore the others")
-	skipSettings := command.Flags().Bool("skip-settings", false, "keep the cluster's own settings instead of those in the backup")
+	skipSettings := command.Flags().Bool("skip-settings", false, "keep the cluster's own settings and expiry rules instead of those in the backup")
 	abandon := command.Flags().Bool("abandon", false, "open a cluster whose restore is unfinished, with only the rows written so far")
 	command.MarkFlagsMutuallyExclusive("abandon", "part")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -3,14 +3,23 @@ package backup
 import (
 	"context"
 	"fmt"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 )
 
 // Configuration is what a backup keeps besides rows, as of the start of its first command.
 type Configuration struct {
-	Settings *parakvv1.ClusterSettings `json:"settings"`
+	Settings    *parakvv1.ClusterSettings `json:"settings"`
+	ExpiryRules []ExpiryRule              `json:"expiry_rules,omitempty"`
+}
+
+// ExpiryRule is a client.ExpiryRule in a manifest.
+type ExpiryRule struct {
+	Prefix          []byte `json:"prefix"`
+	AgeMicroseconds int64  `json:"age_microseconds"`
 }
 
 // readConfiguration needs the system group's majority.
@@ -19,7 +28,15 @@ func readConfiguration(ctx context.Context, cluster *bulk.Cluster) (*Configurati
 	if err != nil {
 		return nil, err
 	}
-	return &Configuration{Settings: settings}, nil
+	rules, err := cluster.DB.ListExpiryRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	configuration := &Configuration{Settings: settings}
+	for _, rule := range rules {
+		configuration.ExpiryRules = append(configuration.ExpiryRules, ExpiryRule{Prefix: rule.Prefix, AgeMicroseconds: rule.Age.Microseconds()})
+	}
+	return configuration, nil
 }
 
 // applyTo may be repeated. A restore calls it after the last row, so that the rows do not enter the change feed.
@@ -29,6 +46,11 @@ func (c *Configuration) applyTo(ctx context.Context, cluster *bulk.Cluster) erro
 	}
 	if _, err := cluster.NewPlacement().SetClusterSettings(ctx, c.Settings); err != nil {
 		return fmt.Errorf("restore the settings: %w", err)
+	}
+	for _, rule := range c.ExpiryRules {
+		if err := cluster.DB.SetExpiryRule(ctx, client.ExpiryRule{Prefix: rule.Prefix, Age: time.Duration(rule.AgeMicroseconds) * time.Microsecond}); err != nil {
+			return fmt.Errorf("restore the expiry rule with prefix=%q: %w", rule.Prefix, err)
+		}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -286,6 +287,8 @@ func TestBackupAtAnEarlierTimestampRestoresThoseRowsAndTheSettings(t *testing.T)
 		RepairDelayMicroseconds: new(5 * hour), MaxBlockingTimeMicroseconds: new(6 * hour),
 	})
 	testcheck.RequireNoError(t, err)
+	rule := client.ExpiryRule{Prefix: []byte("\xff/"), Age: time.Hour}
+	testcheck.RequireNoError(t, source.DB.SetExpiryRule(t.Context(), rule))
 
 	at := snapshot.GetTimestamp()
 	distance := client.Timestamp(3*hour) << parakvv1.TimestampNodeBits
@@ -300,6 +303,9 @@ func TestBackupAtAnEarlierTimestampRestoresThoseRowsAndTheSettings(t *testing.T)
 	saved, target := source.createBackup(string(store)), startCluster(t, servertest.Options{})
 	testcheck.RequireNoError(t, saved.Restore(t.Context(), target.Cluster))
 	target.checkRows(rows)
+	if rules, err := target.DB.ListExpiryRules(t.Context()); err != nil || !reflect.DeepEqual(rules, []client.ExpiryRule{rule}) {
+		t.Errorf("rules=%v error=%v, expected %v", rules, err, rule)
+	}
 	restored, err := target.NewPlacement().GetClusterSettings(t.Context())
 	if err != nil || !proto.Equal(restored, settings) {
 		t.Errorf("settings=%v error=%v, expected %v", restored, err, settings)
