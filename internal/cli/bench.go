@@ -65,6 +65,9 @@ func newBenchCommand() *cobra.Command {
 				err = fmt.Errorf("%s=%s needs --local", flag.Name, flag.Value)
 			}
 		})
+		if config.ExpireAfter != 0 && !flags.Changed("key-layout") {
+			config.KeyLayout = workload.KeyLayoutText
+		}
 		if *isMixed {
 			applyMixedDefaults(flags, &config)
 		}
@@ -143,6 +146,8 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.BoolVar(&config.ReturnBalances, "return-balances", false, "each transfer gets the new balance of its source, which the check verifies")
 	flags.BoolVar(&config.Feed, "feed", false, "consume the change feed and check it against the committed transfers; turns the feed on")
 	flags.DurationVar(&config.FeedDelay, "feed-delay", 0, "with --feed, start the consumer this far behind, and measure its catch-up")
+	flags.DurationVar(&config.ExpireAfter, "expire-after", 0, "set expiry rules of this age for the run's own rows; implies --key-layout text")
+	flags.StringSliceVar(&config.ExpireTables, "expire-tables", config.ExpireTables, "what --expire-after deletes: request (the idempotency keys), audit or fee")
 	flags.BoolVar(&config.Audit, "audit", false, "read all balances from snapshots repeatedly during the load")
 	flags.StringVar((*string)(&config.CommitProtocol), "commit-protocol", string(config.CommitProtocol), "parallel or two-round")
 	flags.StringVar(&config.Zone, "zone", "", "put all clients in this zone (default: spread them over the zones)")

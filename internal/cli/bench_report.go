@@ -44,6 +44,9 @@ func printBenchResult(output io.Writer, result benchResult) error {
 	if result.FeedCatchUpPerSecond > 0 {
 		fmt.Fprintf(table, "Feed catch-up\t%.0f transfers/s\n", result.FeedCatchUpPerSecond)
 	}
+	if result.ExpireAfterSeconds > 0 {
+		fmt.Fprintf(table, "Expired\t%d rows\n", result.ExpiredRowCount)
+	}
 	if result.ReturnBalances {
 		fmt.Fprintf(table, "Returned balances\t%d checked, %d unknown\n", result.ReturnedBalanceCount, result.UnknownBalanceCount)
 	}

@@ -44,6 +44,10 @@ func (c *feedChecker) checkEvent(event client.ChangeEvent) {
 	if len(c.receivedIDs) == 0 {
 		return
 	}
+	if event.DeletionCause != 0 {
+		c.checkExpiryBatch(event)
+		return
+	}
 	c.expectedIDs = c.expectedIDs[:0]
 	if index := slices.IndexFunc(c.receivedIDs, func(id keyID) bool { return id.getRow() == rowIdempotency }); index >= 0 {
 		c.applyTransfer(c.ledger.deriveTransfer(c.receivedIDs[index].getTransfer()))

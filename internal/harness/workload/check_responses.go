@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
@@ -38,6 +39,8 @@ type checker struct {
 	summaries                              []*chunkSummary
 	isBalanceChecked                       []bool
 	transferCount, keyCount, snapshotCount int
+	// expiredRowCount counts the rows that may have expired, and that the final check has not found.
+	expiredRowCount atomic.Int64
 }
 
 func newChecker(l *ledger, violations *violationLog) *checker {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"sync/atomic"
 
 	"github.com/lemonfield-pay/parakv/client"
@@ -13,6 +14,12 @@ type chunkSummary struct {
 	// digest is the sum of hashRow over the rows of the committed transfers, minus that
 	// over the stored rows. It is 0 if all of them exist with their commit timestamps.
 	digest atomic.Uint64
+	// expiringDigest is the share of the expiringRowCount rows that have an expiry rule, and firstCommit the lowest of their timestamps.
+	expiringDigest   uint64
+	expiringRowCount int64
+	firstCommit      client.Timestamp
+	// mayHaveExpired is set if digest leaves out those rows.
+	mayHaveExpired bool
 }
 
 func hashRow(id keyID, timestamp client.Timestamp) uint64 {
@@ -34,6 +41,11 @@ func (c *checker) summarizeChunk(chunk *responseChunk) {
 		if timestamp, committed := responses.findCommit(); committed {
 			for _, id := range ids {
 				digest += hashRow(id, timestamp)
+				if c.ledger.isExpiring(id) {
+					summary.expiringDigest += hashRow(id, timestamp)
+					summary.expiringRowCount++
+					summary.firstCommit = min(cmp.Or(summary.firstCommit, timestamp), timestamp)
+				}
 			}
 		}
 	}
@@ -67,7 +79,11 @@ func (c *checker) checkStoredRow(id keyID, row client.Row) {
 		c.violations.addViolation("%s exists with commit_timestamp=%d, but the response was %q", id, row.CommitTimestamp, result)
 		return
 	}
-	c.summaries[id.getTransfer()/chunkTransferCount].digest.Add(-hashRow(id, row.CommitTimestamp))
+	if c.mayHaveExpired(id) {
+		c.expiredRowCount.Add(-1)
+	} else {
+		c.summaries[id.getTransfer()/chunkTransferCount].digest.Add(-hashRow(id, row.CommitTimestamp))
+	}
 	var buffer [maxValueBytes]byte
 	if expected := c.ledger.appendRowValue(buffer[:0], id); !bytes.Equal(row.Value, expected) {
 		c.violations.addViolation("%s has value=%x, expected %x", id, row.Value, bytes.Clone(expected))
@@ -122,6 +138,8 @@ func (c *checker) explainMismatch(ids []keyID, rows []client.Row) {
 			receipt = row
 		}
 		switch {
+		case c.mayHaveExpired(id):
+			continue
 		case !row.Exists:
 			c.violations.addViolation("%s is missing, but the transfer committed", id)
 		case receipt.Exists && row.CommitTimestamp != receipt.CommitTimestamp:

@@ -32,6 +32,8 @@ type modelRun struct {
 	foreignRowCount int
 	// isIncremental spreads the chunks over time, so that most are replayed before the last is added.
 	isIncremental bool
+	// beforeFinalRead may be nil.
+	beforeFinalRead func(*checker)
 }
 
 func newTestLedger(feeAccountCount int, options ...func(*Config)) *ledger {
@@ -192,6 +194,9 @@ func (m *modelRun) listViolations(t *testing.T, store *modelStore) []string {
 		t.Errorf("queued_chunk_count=%d, expected the 2 of the last max_reorder_time", len(c.queue))
 	}
 	c.finishReplay()
+	if m.beforeFinalRead != nil {
+		m.beforeFinalRead(c)
+	}
 	reader := finalReader{checker: c, getSource: func() rowSource { return store }, concurrency: 64, reportProgress: func(string, int, int) {}}
 	testcheck.RequireNoError(t, reader.checkStoredRows(t.Context()))
 	return violations.messages

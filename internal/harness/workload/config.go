@@ -81,6 +81,9 @@ type Config struct {
 	CommitProtocol CommitProtocol `json:"commit_protocol"`
 	// ReturnBalances makes each transfer ask for the new balance of its source.
 	ReturnBalances bool `json:"return_balances"`
+	// ExpireAfter, if not zero, is the age of the expiry rules of ExpireTables.
+	ExpireAfter  time.Duration `json:"-"`
+	ExpireTables []string      `json:"-"`
 	// PreloadBytes is the ledger history per node that is imported before the load.
 	PreloadBytes int64 `json:"preload_bytes"`
 	// NodeFigures measures R and polls the status of every node. One of several
@@ -127,6 +130,7 @@ func GetDefaultConfig() Config {
 		Warmup:           time.Second,
 		Duration:         10 * time.Second,
 		Timeout:          5 * time.Second,
+		ExpireTables:     []string{"request", "audit"},
 	}
 }
 
@@ -166,6 +170,7 @@ func (c *Config) Validate() error {
 		CheckChoice("api", c.API, APIBatch, APIInteractive, APIGRPC),
 		CheckChoice("key-layout", c.KeyLayout, KeyLayoutSpread, KeyLayoutSequential, KeyLayoutUnsharded, KeyLayoutText),
 		CheckChoice("commit-protocol", c.CommitProtocol, CommitProtocolParallel, CommitProtocolTwoRound),
+		c.validateExpiry(),
 		closedLoopErr, startTimeErr, statementErr, balanceErr,
 	)
 }

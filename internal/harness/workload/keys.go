@@ -92,7 +92,9 @@ func (l *ledger) getKeySpan(index int) client.Span {
 	if keyTable >= tableCount {
 		return client.Span{}
 	}
-	makeKey := func(hashByte byte) []byte { return hex.AppendEncode([]byte(tablePrefixes[keyTable]), []byte{hashByte}) }
+	makeKey := func(hashByte byte) []byte {
+		return hex.AppendEncode([]byte(l.tablePrefixes[keyTable]), []byte{hashByte})
+	}
 	return client.Span{Start: makeKey(firstByte), End: client.MakePrefixSpan(makeKey(firstByte | (1<<tableBits - 1))).End}
 }
 
@@ -109,7 +111,7 @@ func (l *ledger) appendNumber(buffer []byte, value uint64, byteCount int) []byte
 // appendKeyStart appends the table, the hash and the run ID.
 func (l *ledger) appendKeyStart(buffer []byte, keyTable table, hash uint32) []byte {
 	if l.keyLayout == KeyLayoutText {
-		return l.appendNumber(append(buffer, tablePrefixes[keyTable]...), uint64(hash)<<32|l.runID>>32, 8)
+		return l.appendNumber(append(buffer, l.tablePrefixes[keyTable]...), uint64(hash)<<32|l.runID>>32, 8)
 	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, hash), l.runID)
 }

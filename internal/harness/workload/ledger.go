@@ -92,6 +92,9 @@ type ledger struct {
 	// auditPrefix shards the audit keys of KeyLayoutSequential.
 	auditPrefix *client.ShardedPrefix
 	popularity  zipfDistribution
+	// These are indexed by table.
+	tablePrefixes   [tableCount]string
+	isTableExpiring [tableCount]bool
 }
 
 func newLedger(config *Config) *ledger {
@@ -103,7 +106,9 @@ func newLedger(config *Config) *ledger {
 		keyLayout:       config.KeyLayout,
 		hasEntries:      config.StatementsPerTransfer > 0,
 		popularity:      newZipfDistribution(config.AccountCount, config.Skew),
+		tablePrefixes:   tablePrefixes,
 	}
+	l.selectExpiringTables(config)
 	// The shard count is valid.
 	l.auditPrefix, _ = client.NewShardedPrefix(binary.BigEndian.AppendUint32(nil, uint32(l.runID)), client.MaxShardCount)
 	return l

@@ -64,6 +64,7 @@ func (r *Report) addTotals(other *Report) {
 	r.SnapshotCount += other.SnapshotCount
 	r.CheckedTransferCount += other.CheckedTransferCount
 	r.CheckedKeyCount += other.CheckedKeyCount
+	r.ExpiredRowCount += other.ExpiredRowCount
 	r.ViolationCount += other.ViolationCount
 	r.Violations = append(r.Violations, other.Violations[:min(len(other.Violations), maxViolationMessageCount-len(r.Violations))]...)
 

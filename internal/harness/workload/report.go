@@ -55,6 +55,8 @@ type Report struct {
 	FeedCatchUpPerSecond  float64 `json:"feed_catch_up_per_second"`
 	ReturnedBalanceCount  int64   `json:"returned_balance_count"`
 	UnknownBalanceCount   int64   `json:"unknown_balance_count"`
+	ExpireAfterSeconds    float64 `json:"expire_after"`
+	ExpiredRowCount       int64   `json:"expired_row_count"`
 
 	OutcomeCounts
 	WarmupAmbiguousCount int      `json:"warmup_ambiguous_count"`

@@ -88,6 +88,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.PreloadSeconds = time.Since(stageStart).Seconds()
 
+	if err := r.setExpiryRules(ctx); err != nil {
+		return nil, err
+	}
 	defer r.prepareMemory()()
 	roundTrip, err := r.measureIdleConsensus(ctx)
 	if err != nil {
@@ -99,6 +102,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	setFeedTotals(r.checker.getFeedTotals())
+	if err := r.endExpiry(ctx); err != nil {
+		return nil, err
+	}
 
 	stageStart = time.Now()
 	if err := r.checkStoredLedger(ctx); err != nil {
@@ -107,6 +113,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	report.CheckSeconds = time.Since(stageStart).Seconds()
 	report.CheckedTransferCount, report.CheckedKeyCount, report.SnapshotCount = r.checker.transferCount, r.checker.keyCount, r.checker.snapshotCount
 	report.ReturnedBalanceCount, report.UnknownBalanceCount = r.returnedBalanceCount.Load(), r.unknownBalanceCount.Load()
+	report.ExpireAfterSeconds, report.ExpiredRowCount = config.ExpireAfter.Seconds(), r.checker.expiredRowCount.Load()
 	report.PeakGeneratorMemoryBytes = readOwnPeakMemory()
 	report.ViolationCount, report.Violations = r.violations.count, r.violations.messages
 	return report, nil
