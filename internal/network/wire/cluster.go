@@ -38,6 +38,8 @@ type Redirect struct {
 	AwaitedNode kv.NodeID
 	// ReadBound is as in Moved. Locks also keep their timestamps under the next leaseholder.
 	ReadBound hlc.Timestamp
+	// Witness is as in ReadResult, for ReadBound.
+	Witness TermWitness
 }
 
 func (*Redirect) GetKind() Kind { return KindRedirect }
@@ -46,6 +48,7 @@ func (m *Redirect) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Leader)
 	codec.Uint(c, &m.AwaitedNode)
 	codec.Uint(c, &m.ReadBound)
+	m.Witness.Code(c)
 }
 
 // OutageReport tells a node that the sender's replicas of Groups know of no leaseholder.

@@ -25,6 +25,8 @@ type Moved struct {
 	// ReadBound is zero, or the clock at the arrival of a fresh Read or a ReadClock at a group that still served its keys.
 	// Locks keep their timestamps in a handover, so every lock above it was taken after that arrival.
 	ReadBound hlc.Timestamp
+	// Witness is as in ReadResult, for ReadBound.
+	Witness TermWitness
 }
 
 func (*Moved) GetKind() Kind { return KindMoved }
@@ -33,6 +35,7 @@ func (m *Moved) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Generation)
 	c.Bool(&m.IsGroupRemoved)
 	codec.Uint(c, &m.ReadBound)
+	m.Witness.Code(c)
 }
 
 // RecordRequest is a request that any caller may send again, unchanged, to the

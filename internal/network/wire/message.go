@@ -56,6 +56,7 @@ const (
 	KindProgress
 	KindLeaseQuery
 	KindLeaseConfirmation
+	KindTermQuery
 )
 
 // Responses, which go to the event loop named by the call ID.
@@ -78,6 +79,7 @@ const (
 	KindClockProbe
 	KindChangesResult
 	KindDeleteRowsResult
+	KindTermReport
 )
 
 // Messages to a coordinator or to the control loop.

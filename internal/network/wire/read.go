@@ -30,6 +30,9 @@ type Read struct {
 	Fresh bool
 	// Bound is zero, or the ReadBound of a Moved or Redirect for the keys. A fresh read then waits only for the locks up to it.
 	Bound hlc.Timestamp
+	// Witness is none, or has the Voter with which the caller confirms a fresh read. The leader replaces it
+	// on arrival, with a whole witness or with none, and each response that depends on its term repeats that.
+	Witness TermWitness
 	// PassesOpenWriters raises the commit timestamps of open transactions, as a read without a Reader does, and wounds none of them.
 	PassesOpenWriters bool
 	// Reserve takes in-memory locks on the keys for Reader.
@@ -51,6 +54,7 @@ func (m *Read) Code(c *codec.Codec) {
 	c.Bool(&m.Fresh)
 	c.Bool(&m.PassesOpenWriters)
 	codec.Uint(c, &m.Bound)
+	m.Witness.Code(c)
 	c.Bool(&m.Reserve)
 	c.Bool(&m.IsBulk)
 	codec.UintSlice(c, &m.MaxValueBytes)
@@ -69,7 +73,7 @@ func (m *Read) MakeResult(versions []kv.Version, validThrough hlc.Timestamp) *Re
 			version.Value = append([]byte(nil), version.Value[:limit]...)
 		}
 	}
-	return &ReadResult{Versions: versions, ValidThrough: validThrough}
+	return &ReadResult{Versions: versions, ValidThrough: validThrough, Witness: m.Witness}
 }
 
 // ReadResult responds to a Read.
@@ -80,6 +84,8 @@ type ReadResult struct {
 	ValidFrom hlc.Timestamp
 	// ValidThrough is a timestamp up to which no other version can appear.
 	ValidThrough hlc.Timestamp
+	// Witness is that of the Read. The caller must confirm it, unless it is none.
+	Witness TermWitness
 	// IsShed means that the leaseholder is overloaded and read nothing. QueueKey is then set if too many transactions wait for it.
 	IsShed   bool
 	QueueKey []byte
@@ -91,6 +97,7 @@ func (m *ReadResult) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Versions, (*kv.Version).Code)
 	codec.Fixed(c, &m.ValidFrom)
 	codec.Fixed(c, &m.ValidThrough)
+	m.Witness.Code(c)
 	c.Bool(&m.IsShed)
 	c.Bytes(&m.QueueKey)
 }

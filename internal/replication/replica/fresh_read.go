@@ -11,6 +11,7 @@ import (
 // A node that was frozen together with its monotonic clock takes an expired lease for valid. So a fresh
 // read first waits until a majority has confirmed the leader's term, in response to a query that was sent
 // after the read arrived. No successor can have acknowledged a commit before that arrival.
+// Only a read whose caller gets that confirmation itself (term_witness.go) does not wait.
 
 // maxFreshReadWait bounds the queue of a leader that has its promises, but gets no confirmation.
 const maxFreshReadWait = 5 * time.Second
@@ -34,12 +35,19 @@ type unconfirmedRead struct {
 }
 
 // HandleFreshRead takes a request for which wire.IsFreshRead holds. It passes the request to
-// Config.OnReadConfirmed later, as if the network had delayed it, or redirects it.
+// Config.OnReadConfirmed, at once if it has a witness and otherwise as if the network had delayed it, or redirects it.
 func (h *Host) HandleFreshRead(envelope *wire.Envelope) {
 	switch r := h.byGroup[envelope.Group]; {
 	case r == nil:
 		h.Handle(envelope)
 	case r.isServing():
+		if read, isRead := envelope.Body.(*wire.Read); isRead {
+			read.Witness = r.makeWitness(read.Witness.Voter)
+			if read.Witness.Voter != 0 {
+				h.config.OnReadConfirmed(envelope)
+				return
+			}
+		}
 		q := &r.leadership.queries
 		q.reads = append(q.reads, unconfirmedRead{envelope: *envelope, sequence: q.sequence + 1, arrivedAt: h.context.Now})
 		r.ScheduleFlush()

@@ -193,6 +193,8 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		r.handleLeaseQuery(envelope.From, body)
 	case *wire.LeaseConfirmation:
 		r.handleLeaseConfirmation(envelope.From, body)
+	case *wire.TermQuery:
+		r.handleTermQuery(eventloop.GetCaller(envelope), body)
 	case *wire.ReplacementRequest:
 		r.handleReplacementRequest(body)
 	case *wire.ReplacementApproval:

@@ -39,7 +39,7 @@ func (l *Leaseholder) admitRequest(body wire.Message, caller eventloop.Caller) b
 		return true
 	case routeMoved:
 		l.Context.Metrics.Count(metrics.RequestMisrouted)
-		l.Context.Respond(caller, &wire.Moved{Generation: ownership.GetGeneration(), ReadBound: getReadBound(body)})
+		l.Context.Respond(caller, &wire.Moved{Generation: ownership.GetGeneration(), ReadBound: getReadBound(body), Witness: getWitness(body)})
 	case routeFrozen:
 		l.holdRequest(body, caller)
 	}

@@ -169,12 +169,20 @@ func getReadBound(body wire.Message) hlc.Timestamp {
 	}
 }
 
+// getWitness returns what the caller must confirm before it uses the bound of body.
+func getWitness(body wire.Message) wire.TermWitness {
+	if read, isRead := body.(*wire.Read); isRead {
+		return read.Witness
+	}
+	return wire.TermWitness{}
+}
+
 // storeBound is needed because a handover ends the request, and keeps only its body. The sender may share the original.
 func (r *request) storeBound() { r.body = wire.CopyWithReadBound(r.body, r.bound) }
 
 // newRedirect lets a waiting read keep its bound at the next leaseholder.
 func newRedirect(body wire.Message) *wire.Redirect {
-	return &wire.Redirect{ReadBound: getReadBound(body)}
+	return &wire.Redirect{ReadBound: getReadBound(body), Witness: getWitness(body)}
 }
 
 // finishRequest ends the request. It sends nothing if message is nil.

@@ -98,6 +98,9 @@ func (r *Router) sendBatch(first *Call) {
 
 // sendRequest sends request on the route of call.
 func (r *Router) sendRequest(call *Call, id wire.CallID, request wire.Message) {
+	if call.confirmation != nil {
+		request = r.nameVoter(call)
+	}
 	envelope := wire.Envelope{Group: call.Group, CallID: id, Body: request, MayWait: call.MayWait}
 	if call.isRelayed {
 		envelope.Origin = r.context.NodeID

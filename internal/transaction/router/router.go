@@ -80,6 +80,8 @@ type Call struct {
 	isQueued bool
 	// nextProxySendAt is zero until sendToProxy has sent the call.
 	nextProxySendAt time.Duration
+	// confirmation is nil unless queryLocalVoter has asked a follower.
+	confirmation *readConfirmation
 }
 
 // callSlot repeats what a response and a tick need of a call, which saves them a cache miss.
@@ -135,6 +137,10 @@ type Router struct {
 	handledPath *tracing.Path
 	// resultSender sent the latest wire.BatchResult.
 	resultSender kv.NodeID
+
+	// read and termQuery are the memory of outgoing messages.
+	read      wire.Read
+	termQuery wire.TermQuery
 
 	backlog    backlog
 	largeReads largeReadQueue
@@ -202,7 +208,7 @@ func (r *Router) Cancel(call *Call) {
 			r.checkOutstanding(call)
 		}
 		slot := getSlot(call.id)
-		r.slots[slot], call.id = callSlot{}, 0
+		r.slots[slot], call.id, call.confirmation = callSlot{}, 0, nil
 		r.freeSlots = append(r.freeSlots, slot)
 		if call.Priority != 0 {
 			r.backlog.waitingCount--
@@ -305,6 +311,9 @@ func (r *Router) send(call *Call) {
 		call.backoffCount = 0
 	}
 	call.target, call.sentAt, call.waiting, call.isRelayed = target, r.context.Now, false, origin != 0
+	if read, isRead := call.Request.(*wire.Read); isRead && read.Fresh {
+		r.queryLocalVoter(call, read)
+	}
 	delay := pacing.WatchDelay
 	if call.IsDeferred {
 		delay = pacing.DeferredWatchDelay
@@ -345,14 +354,20 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	case isRedirect && r.confirmsRoute(call, envelope.From, redirect.Leader):
 		r.finish(call, redirect)
 	case isRedirect:
-		if redirect.ReadBound != 0 {
+		if redirect.ReadBound != 0 && call.isConfirmed(redirect.Witness) {
 			call.Request = wire.CopyWithReadBound(call.Request, redirect.ReadBound)
 		}
 		if envelope.From == call.target {
 			r.followRedirect(call, redirect.Leader)
 		}
 	case envelope.Body.GetKind() == wire.KindMoved:
-		r.handleMoved(call, envelope.From, *envelope.Body.(*wire.Moved))
+		moved := *envelope.Body.(*wire.Moved)
+		if !call.isConfirmed(moved.Witness) {
+			moved.ReadBound = 0
+		}
+		r.handleMoved(call, envelope.From, moved)
+	case envelope.Body.GetKind() == wire.KindTermReport:
+		r.handleTermReport(call, envelope.Body.(*wire.TermReport))
 	case envelope.Body.GetKind() == wire.KindWaiting && envelope.Body.(*wire.Waiting).HasEnded:
 		call.waiting = false
 	case envelope.Body.GetKind() == wire.KindWaiting:
@@ -367,7 +382,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 			r.context.DropMessage(envelope, err)
 			return
 		}
-		if !r.queueLargeRead(call, envelope.Body) {
+		if !r.queueLargeRead(call, envelope.Body) && !r.repeatIfUnconfirmed(call, envelope.Body) {
 			r.finish(call, envelope.Body)
 		}
 		r.sendLargeReads()

@@ -86,6 +86,7 @@ func TestReadsSurviveALostLeaseQuery(t *testing.T) {
 
 func TestLeaseConfirmationOfAnEarlierQueryReleasesNoRead(t *testing.T) {
 	s := startScript(t)
+	s.observer, _, _ = s.getInitialMembers(bob) // A reader in another zone needs no lease query.
 	earlier := s.recordMessages(messages{class: matchKinds(wire.KindLeaseConfirmation), key: bob})
 	s.submitGet(bob).requireRows("bob=100")
 	earlier.stopCapturing()

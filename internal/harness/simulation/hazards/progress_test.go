@@ -121,8 +121,7 @@ func TestDuplicateTakesOneRoundAndADeclineTwo(t *testing.T) {
 		requireEqual(s, "operation_index", decline.requireError(reasonConditionFailed).Condition.OperationIndex, 1)
 	}
 	requireBelow(s, "duplicate_time", duplicateTime, commitTime*5/4)
-	leaseQueryTime := 10 * 2 * s.cluster.Network.ZoneDelay
-	requireBelow(s, "decline_time", declineTime, commitTime*2+leaseQueryTime)
+	requireBelow(s, "decline_time", declineTime, commitTime*2)
 }
 
 func TestRepeatNeedsNoReadIfALaterRowIsRejectedFirst(t *testing.T) {
