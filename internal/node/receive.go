@@ -24,15 +24,17 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte, unreadTime time.Durati
 	if n.GetDirectory().DivergesFrom(header.DirectoryVersion, header.HistoryID) {
 		return n.receiveDivergentFrame(from, header, encoded)
 	}
-	hasData := false
+	hasData, isClockProbe := false, false
 	if first := (wire.Envelope{}); len(encoded) > 0 {
 		kind, _, _, err := first.DecodeAddress(encoded)
 		if err != nil {
 			return err
 		}
 		hasData = n.findLoop(&first, kind) != n.control.loop
+		isClockProbe = kind == wire.KindClockProbe
 	}
-	n.liveness.ObserveFrame(from, header, hasData)
+	// A periodic clock probe, like a heartbeat, is no sign that responses are queued behind other data.
+	n.liveness.ObserveFrame(from, header, hasData && !isClockProbe)
 	if hasData && n.hasMissedRestoreChange(&header) {
 		return nil
 	}
