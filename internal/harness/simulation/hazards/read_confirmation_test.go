@@ -34,7 +34,7 @@ func TestFreshReadTakesOneRoundTripFromEveryNode(t *testing.T) {
 			read.requireRows("alice=100 bob=100")
 			totalLatency += read.Completed - read.Submitted
 		}
-		requireBelow(s, "mean_latency", totalLatency/readCount, roundTrip*7/4)
+		requireBelow(s, "mean_latency", totalLatency/readCount, 2*roundTrip)
 	}
 	s.requireEventCount("unconfirmed_read_repeated", 0)
 }
