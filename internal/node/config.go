@@ -80,7 +80,7 @@ type Config struct {
 	MaxActiveRequests int
 	// ReadDiskUsage describes the disk of the store, and may block. With nil, it is never full.
 	ReadDiskUsage func() (vfs.DiskUsage, error)
-	// ReadThreadTime is as in replica.Config. With nil, a loop is never short of CPU.
+	// ReadThreadTime is as in replica.Config.
 	ReadThreadTime func() time.Duration
 	// SpanSizes measures the ranges. Nil selects Store.
 	SpanSizes rangestatistics.Store

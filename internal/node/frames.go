@@ -39,7 +39,7 @@ func (r *runner) addEnvelope(to kv.NodeID, envelope *wire.Envelope) {
 	}
 	switch {
 	case envelope.MayWait:
-		if frame.dueAt = min(frame.dueAt, frame.busyUntil); frame.busyUntil <= r.now && r.pacing.HasHighFanOut() {
+		if frame.dueAt = min(frame.dueAt, frame.busyUntil); frame.busyUntil <= r.now && r.pacing.HasLongInterval() {
 			frame.busyUntil = r.now + linkGap
 		}
 	case kind.IsDeferrable():
@@ -115,13 +115,12 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 	d := n.GetDirectory()
 	header := wire.FrameHeader{
 		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
-		BatchInterval: uint64(r.pacing.GetFanOutInterval()), QueueDelay: uint64(r.queueDelay), RoundQueueing: uint64(r.pacing.GetReportedQueueing()),
+		QueueDelay: uint64(r.queueDelay), Queueing: uint64(r.pacing.GetQueueing()),
 		DirectoryVersion: d.Version, RestoreState: d.Maintenance.GetRestoreState(),
 		HistoryID: d.GetHistoryID(d.Version), AbandonedNodeCount: n.abandonedNodeCount.Load(),
 		BatchAt: tracing.MakeInstant(r.now), SentAt: tracing.MakeInstant(n.environment.ReadMonotonic()),
 	}
 	header.Code(&frame.Codec)
-	r.pacing.ObserveFrame(frame.sentAt)
 	frame.sentAt = r.now
 	// An append, a snapshot or an eviction would change the data of an abandoned node.
 	if !n.isProcessingDisabled.Load() && (r.loop == n.control.loop || !n.liveness.IsFenced(frame.to)) {

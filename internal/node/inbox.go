@@ -19,8 +19,6 @@ type inbox struct {
 	sources   []envelopeSource
 	requests  []*Submission
 	tasks     []func()
-	// peerInterval is the highest batch interval in the headers of the frames.
-	peerInterval time.Duration
 }
 
 // envelopeSource is the sender of a part of inbox.envelopes.
@@ -29,8 +27,8 @@ type envelopeSource struct {
 	start, end int
 	delivery   tracing.Delivery
 	// The other fields are from the header of the frame.
-	queueDelay, roundQueueing time.Duration
-	clock                     hlc.Timestamp
+	queueDelay, queueing time.Duration
+	clock                hlc.Timestamp
 }
 
 // resetQueues returns an empty inbox that reuses the memory.
@@ -58,8 +56,7 @@ func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, delivery 
 	}
 	source := envelopeSource{node: from, delivery: delivery, start: len(l.inbox.envelopes), end: len(l.inbox.envelopes) + len(encoded)}
 	if header != nil {
-		source.queueDelay, source.roundQueueing, source.clock = time.Duration(header.QueueDelay), time.Duration(header.RoundQueueing), header.Clock
-		l.inbox.peerInterval = max(l.inbox.peerInterval, time.Duration(header.BatchInterval))
+		source.queueDelay, source.queueing, source.clock = time.Duration(header.QueueDelay), time.Duration(header.Queueing), header.Clock
 	}
 	l.inbox.envelopes = append(l.inbox.envelopes, encoded...)
 	l.inbox.sources = append(l.inbox.sources, source)

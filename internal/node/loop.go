@@ -128,10 +128,11 @@ func (l *loop) handleEvents(now time.Duration) {
 	l.context.ObserveVersion(l.context.Directory.ActiveVersion)
 	l.confirmedPosition.Store(durable)
 	l.context.SyncedAt = tracing.MakeInstant(time.Duration(l.syncedAt.Load()))
-	l.context.Pacing.ObservePeerInterval(batch.peerInterval)
 	l.eventHandler.observe(raftlog.Position(durable), l.context.Directory != previous)
 	for _, source := range batch.sources {
-		l.context.Pacing.ObservePeerQueueing(now, source.node, source.roundQueueing)
+		if source.node != l.node.id {
+			l.context.Pacing.ObserveFrame(now, source.node, tracing.MakeInstant(now).GetTimeSince(source.delivery.ArrivedAt), source.queueing)
+		}
 		l.hasHandledResponse, l.hasHandledBatch = false, false
 		l.handleEnvelopes(source.node, source.delivery, batch.envelopes[source.start:source.end])
 		if l.hasHandledResponse && l != l.node.control.loop {

@@ -65,16 +65,10 @@ func (n *Node) RunLoop(index int) time.Duration {
 	}
 }
 
-// GetPollPeriod returns how long the driver may delay the events of a busy loop, to save their wake-ups.
-func (n *Node) GetPollPeriod(index int) time.Duration {
-	r := n.loops[index].ownRunner
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.pacing.GetPollPeriod()
+// IsShortOfCPU reports whether a loop's events queue for so long that its driver should save CPU time, at the cost of latency.
+func (n *Node) IsShortOfCPU(index int) bool {
+	return n.loops[index].ownRunner.isShortOfCPU.Load()
 }
-
-// IsShortOfCPU reports whether a loop has recently waited for its core, so that it should not spin there.
-func (n *Node) IsShortOfCPU(index int) bool { return n.loops[index].ownRunner.isShortOfCPU.Load() }
 
 func (n *Node) wakeRunner(loopIndex int) {
 	if loopIndex < len(n.shards) && n.areShardsMerged.Load() {
@@ -87,9 +81,6 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	n := r.loop.node
 	// The monotonic clock may start at zero, which timers use to mean unset.
 	r.now = max(n.environment.ReadMonotonic(), 1)
-	if n.config.ReadThreadTime != nil && r.pacing.IsCPUSampleDue() {
-		defer r.sampleCPUTime(n.config.ReadThreadTime())
-	}
 	for _, l := range loops {
 		l.handleEvents(r.now)
 	}
@@ -112,8 +103,8 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 		dueAt = min(dueAt, frame.dueAt)
 	}
 	finishedAt := n.environment.ReadMonotonic()
-	r.pacing.HasOtherLoops = len(loops) < len(n.shards)
-	r.pacing.ObserveRun(r.now, finishedAt)
+	r.pacing.UpdateInterval(finishedAt)
+	r.isShortOfCPU.Store(r.pacing.IsShortOfCPU())
 	r.updateQueueDelay(loops, finishedAt)
 	if r.loop != n.control.loop {
 		n.shardBusyTime.Add(int64(finishedAt - r.now))
@@ -122,19 +113,13 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	return max(0, dueAt-finishedAt)
 }
 
-func (r *runner) sampleCPUTime(initialThreadTime time.Duration) {
-	n := r.loop.node
-	r.pacing.ObserveCPUTime(n.environment.ReadMonotonic()-r.now, n.config.ReadThreadTime()-initialThreadTime)
-	r.isShortOfCPU.Store(r.pacing.IsShortOfCPU())
-}
-
 // updateShardMerge moves the other shards to or from the first runner, between its batches.
 func (n *Node) updateShardMerge() {
 	first, wasMerged, now := n.loops[0].ownRunner, n.areShardsMerged.Load(), n.environment.ReadMonotonic()
 	if len(n.shards) == 1 || !n.mergePolicy.IsDue(now) {
 		return
 	}
-	isMerged := n.mergePolicy.DecideMerge(now, time.Duration(n.shardBusyTime.Swap(0)), first.pacing.HasHighFanOut(), wasMerged)
+	isMerged := n.mergePolicy.DecideMerge(now, time.Duration(n.shardBusyTime.Swap(0)), first.pacing.HasLongInterval(), wasMerged)
 	// The busy time would show a failover's backlog only after one thread has drained most of it.
 	isMerged = isMerged && n.countBacklog() < fullBacklogCount
 	if n.config.AlternatesShardMerge {

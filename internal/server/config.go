@@ -27,8 +27,6 @@ const (
 
 const (
 	maxBatchInterval = 32 * time.Millisecond
-	// sharedSpinTime is about the cost of a sleep and a wake-up.
-	sharedSpinTime = 50 * time.Microsecond
 	// dedicatedSpinTime outlasts a sync and the gaps between batches (journal/loop-io.md).
 	dedicatedSpinTime = time.Millisecond
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
@@ -65,7 +63,7 @@ type Config struct {
 	// much or little (journal/few-busy-links.md).
 	BatchInterval time.Duration
 	// SpinTime is how long an event loop polls after an event before it sleeps. Zero
-	// selects sharedSpinTime or dedicatedSpinTime for a busy loop, and no polling for others.
+	// selects dedicatedSpinTime for a busy loop on a core of its own, and no polling for others.
 	SpinTime time.Duration
 	// LoopCores has a dedicated core for each event loop.
 	LoopCores []int

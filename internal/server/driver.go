@@ -32,6 +32,9 @@ const stopTimeout = 30 * time.Second
 // controlLane carries the frames of the control loop. Lane i+1 carries those of shard i.
 const controlLane transport.Lane = 0
 
+// pollPeriod is as in poller.Options.
+const pollPeriod = 250 * time.Microsecond
+
 var errStopTimeout = errors.New("the event loops did not stop")
 
 // driver runs one node on goroutines and is its node.Environment.
@@ -60,18 +63,15 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	err := catchStorageError(func() (err error) {
 		for index := range config.ShardCount + 1 {
-			options := poller.Options{
-				SpinTime: config.SpinTime, BusySpinTime: cmp.Or(config.SpinTime, sharedSpinTime), DedicatedSpinTime: cmp.Or(config.SpinTime, dedicatedSpinTime),
-			}
-			if config.SpinTime == 0 {
-				options.GetPollPeriod = func() time.Duration { return d.node.GetPollPeriod(index) }
-			}
-			if index == config.ShardCount {
-				options = poller.Options{}
+			options := poller.Options{PollPeriod: pollPeriod, InputDelay: config.ZoneDelay}
+			if index < config.ShardCount {
+				options.SpinTime, options.DedicatedSpinTime = config.SpinTime, cmp.Or(config.SpinTime, dedicatedSpinTime)
+				if config.SpinTime == 0 {
+					options.IsShortOfCPU = func() bool { return d.node.IsShortOfCPU(index) }
+				}
 			}
 			if pins[index] != nil {
 				options.MoveToCore = pins[index].MoveToCore
-				options.IsCoreContended = func() bool { return d.node.IsShortOfCPU(index) }
 			}
 			p, err := poller.New(options)
 			if err != nil {

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A busy thread waits an interval divided by entryWindowDivisor for the other batches of that
-	// interval. With a high fan-out those arrive over a longer time, so it proposes when the last
+	// interval. With a long interval those arrive over a longer time, so it proposes when the last
 	// has arrived, and otherwise once per interval, or per maxEntryGap.
 	entryWindowDivisor = 5
 	maxEntryGap        = 16 * minInterval
@@ -31,7 +31,7 @@ type entryPacer struct {
 
 // ObserveBatch takes a batch of Prepares that arrives at now. sharedTime is the sender's, as in Pacer.ScheduleBatch.
 func (t *Thread) ObserveBatch(now time.Duration, from kv.NodeID, sharedTime time.Duration) {
-	if !t.HasHighFanOut() {
+	if !t.HasLongInterval() {
 		return
 	}
 	p, start := &t.entryPacer, sharedTime.Truncate(t.GetInterval())
@@ -61,7 +61,7 @@ func (t *Thread) ScheduleEntry(now time.Duration) time.Duration {
 	case now <= p.dueAt:
 	case !p.pacer.countBatch(now, interval):
 		p.dueAt = now
-	case t.HasHighFanOut():
+	case t.HasLongInterval():
 		// The times keep their phase to the batches, whatever other commands arrive between those.
 		gap := min(interval, maxEntryGap)
 		earliest := max(now, p.dueAt+gap/2)

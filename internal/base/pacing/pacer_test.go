@@ -27,53 +27,9 @@ func TestOnlyABusySenderWaitsForTheNextInterval(t *testing.T) {
 	}
 }
 
-func TestIntervalFollowsTheLoadOfTheLoop(t *testing.T) {
-	var meter LoadMeter
-	var now time.Duration
-	const microsecond = time.Microsecond
-	for _, load := range []struct{ runGap, busyTime, expectedInterval time.Duration }{
-		{100 * microsecond, 10 * microsecond, minInterval}, {100 * microsecond, 30 * microsecond, 2 * minInterval}, {100 * microsecond, 90 * microsecond, maxLoadInterval},
-		{2 * time.Millisecond, 2 * time.Millisecond, 0}, {10 * time.Millisecond, 10 * microsecond, 0},
-	} {
-		for end := now + 3*measurementInterval; now < end; now += load.runGap {
-			meter.ObserveRun(now, now+load.busyTime)
-		}
-		if interval := meter.GetInterval(); interval != load.expectedInterval {
-			t.Errorf("load=%+v: interval=%v", load, interval)
-		}
-	}
-}
-
-func TestIntervalFollowsTheFanOutOfABusyLoopAndOfItsPeers(t *testing.T) {
-	const millisecond = time.Millisecond
-	var meter LoadMeter
-	now := time.Second
-	for _, load := range []struct {
-		peerCount                                                        int
-		frameGap, peerInterval, expectedInterval, expectedFanOutInterval time.Duration
-	}{
-		{20, millisecond, 0, 0, 0}, {20, millisecond / 10, 0, 4 * millisecond, 4 * millisecond}, {59, millisecond / 10, 0, maxInterval / 2, maxInterval / 2}, {59, millisecond / 4, 0, maxInterval / 2, maxInterval / 2},
-		{2, millisecond / 10, 4 * millisecond, 4 * millisecond, 0}, {2, millisecond / 10, time.Hour, maxInterval, 0}, {2, millisecond / 10, 0, 0, 0},
-	} {
-		sentAt, frameCount := make([]time.Duration, load.peerCount), 0
-		for end := now + 10*measurementInterval; now < end; now += millisecond {
-			for range millisecond / load.frameGap {
-				frameCount++
-				meter.ObserveFrame(sentAt[frameCount%load.peerCount])
-				sentAt[frameCount%load.peerCount] = now
-			}
-			meter.ObservePeerInterval(load.peerInterval)
-			meter.ObserveRun(now, now+millisecond/100)
-		}
-		if meter.GetInterval() != load.expectedInterval || meter.GetFanOutInterval() != load.expectedFanOutInterval {
-			t.Errorf("load=%+v: interval=%v fan_out_interval=%v", load, meter.GetInterval(), meter.GetFanOutInterval())
-		}
-	}
-}
-
 func TestGroupsOfABusyLoopProposeTogether(t *testing.T) {
 	const interval = 2 * time.Millisecond
-	thread := Thread{LoadMeter: LoadMeter{interval: interval, hasHighFanOut: true}}
+	thread := Thread{Controller: Controller{interval: interval}}
 	now := time.Second
 	if dueAt := thread.ScheduleEntry(now); dueAt != now {
 		t.Errorf("an idle loop proposes at %v, expected %v", dueAt, now)
@@ -90,9 +46,9 @@ func TestGroupsOfABusyLoopProposeTogether(t *testing.T) {
 	}
 }
 
-// startBusyThread returns a thread with a high fan-out, and the start of an interval.
+// startBusyThread returns a thread with a long interval, and the start of an interval.
 func startBusyThread(interval time.Duration) (*Thread, time.Duration) {
-	thread, now := &Thread{LoadMeter: LoadMeter{interval: interval, hasHighFanOut: true}}, time.Second
+	thread, now := &Thread{Controller: Controller{interval: interval}}, time.Second
 	for range 4 * burstCount {
 		for sender := range kv.NodeID(3) {
 			thread.ObserveBatch(now, sender, now)
@@ -141,89 +97,33 @@ func TestResultWaitsOnlyForAnExpectedBatchOfALongInterval(t *testing.T) {
 		{32 * millisecond, 33 * millisecond, batchSentAt + 36*millisecond},
 		{32 * millisecond, 36 * millisecond, 0},
 	} {
-		thread := Thread{LoadMeter: LoadMeter{interval: link.interval}}
+		thread := Thread{Controller: Controller{interval: link.interval}}
 		if dueAt := thread.ScheduleResult(batchSentAt+link.batchAge, batchSentAt); dueAt != link.expectedDueAt {
 			t.Errorf("link=%+v: due_at=%v", link, dueAt)
 		}
 	}
 }
 
-func TestLoopsMergeForAHighFanOutAndSplitForTheirLoad(t *testing.T) {
+func TestLoopsMergeForALongIntervalAndSplitForTheirLoad(t *testing.T) {
 	var policy MergePolicy
 	var now time.Duration
 	isMerged := false
 	for _, phase := range []struct {
-		busyPercent                    time.Duration
-		hasHighFanOut, isMergeExpected bool
+		busyPercent                      time.Duration
+		hasLongInterval, isMergeExpected bool
 	}{{10, false, false}, {60, true, false}, {50, true, true}, {75, true, true}, {0, false, true}, {85, true, false}} {
 		if now += mergeInterval; !policy.IsDue(now) {
 			t.Fatalf("no decision is due at %v", now)
 		}
-		if isMerged = policy.DecideMerge(now, mergeInterval*phase.busyPercent/100, phase.hasHighFanOut, isMerged); isMerged != phase.isMergeExpected {
+		if isMerged = policy.DecideMerge(now, mergeInterval*phase.busyPercent/100, phase.hasLongInterval, isMerged); isMerged != phase.isMergeExpected {
 			t.Errorf("phase=%+v: is_merged=%t", phase, isMerged)
-		}
-	}
-}
-
-func TestIntervalFollowsTheQueueingOfRoundsButNotTheirDistance(t *testing.T) {
-	const millisecond, peerCount = time.Millisecond, 8
-	var meter LoadMeter
-	now, sentAt := time.Second, make([]time.Duration, peerCount)
-	for _, phase := range []struct{ roundTime, duration, expectedInterval time.Duration }{
-		{40 * millisecond, time.Second, 2 * minInterval}, {500 * millisecond, measurementInterval, 2 * minInterval}, {40 * millisecond, time.Second, 2 * minInterval},
-		{45 * millisecond, 3 * time.Second, 4 * millisecond}, {40 * millisecond, 3 * time.Second, 2 * minInterval},
-	} {
-		for end := now + phase.duration; now < end; now += millisecond {
-			for peer := range sentAt {
-				meter.ObserveFrame(sentAt[peer])
-				sentAt[peer] = now
-			}
-			meter.ObserveRound(phase.roundTime)
-			meter.ObserveRun(now, now)
-		}
-		if meter.GetInterval() != phase.expectedInterval {
-			t.Errorf("phase=%+v: interval=%v", phase, meter.GetInterval())
-		}
-	}
-}
-
-func TestLastingShortageOfCPULengthensTheIntervalOfQueuedRounds(t *testing.T) {
-	const millisecond, peerCount, fastestRound = time.Millisecond, 8, 3 * time.Millisecond
-	meter := LoadMeter{HasOtherLoops: true}
-	now, sentAt := time.Second, make([]time.Duration, peerCount)
-	for _, phase := range []struct {
-		queueing, cpuTime, duration, expectedInterval time.Duration
-		isShortOfCPU                                  bool
-	}{
-		{5 * millisecond, millisecond, 3 * time.Second, 4 * millisecond, false},
-		{5 * millisecond, 0, measurementInterval, 4 * millisecond, false},
-		{5 * millisecond, -time.Hour, time.Second, 4 * millisecond, false},
-		{5 * millisecond, millisecond * 3 / 4, 3 * time.Second, 16 * millisecond, true},
-		{millisecond * 3 / 2, millisecond * 3 / 4, 3 * time.Second, millisecond, true},
-		{5 * millisecond, millisecond, 3 * time.Second, 4 * millisecond, false},
-	} {
-		for end := now + phase.duration; now < end; now += millisecond {
-			for peer := range sentAt {
-				meter.ObserveFrame(sentAt[peer])
-				sentAt[peer] = now
-			}
-			if meter.ObserveRound(fastestRound + phase.queueing); now%time.Second == 0 {
-				meter.ObserveRound(fastestRound)
-			}
-			if meter.IsCPUSampleDue() {
-				meter.ObserveCPUTime(millisecond, phase.cpuTime)
-			}
-			meter.ObserveRun(now, now)
-		}
-		if meter.GetInterval() != phase.expectedInterval || meter.IsShortOfCPU() != phase.isShortOfCPU {
-			t.Errorf("phase=%+v: interval=%v and is_short_of_cpu=%t", phase, meter.GetInterval(), meter.IsShortOfCPU())
 		}
 	}
 }
 
 func TestOnlyLastingExcessOfRoundsIsStandingQueueing(t *testing.T) {
 	const fastest, slow = 40 * time.Millisecond, 340 * time.Millisecond
-	var meter LoadMeter
+	var meter Controller
 	now := time.Second
 	for index, phase := range []struct{ roundTime, expected time.Duration }{
 		{fastest, 0}, {slow, 0}, {slow, 0}, {fastest, 0}, {slow, 0}, {slow, 0}, {slow, slow - fastest}, {0, slow - fastest}, {0, slow - fastest}, {0, slow - fastest}, {0, 0},
@@ -231,7 +131,7 @@ func TestOnlyLastingExcessOfRoundsIsStandingQueueing(t *testing.T) {
 		if now += measurementInterval; phase.roundTime > 0 {
 			meter.ObserveRound(phase.roundTime)
 		}
-		if meter.ObserveRun(now, now); meter.GetStandingQueueing() != phase.expected {
+		if meter.UpdateInterval(now); meter.GetStandingQueueing() != phase.expected {
 			t.Errorf("measurement %d: standing_queueing=%v, expected %v", index, meter.GetStandingQueueing(), phase.expected)
 		}
 	}

@@ -10,10 +10,6 @@ import (
 const (
 	// roundEpoch is half of the time for which the fastest round is remembered.
 	roundEpoch = 5 * time.Second
-	// Each measurement has a weight of 1/queueingSmoothing and counts as at most maxQueueing,
-	// so that a stall of the disk or a failover changes the result little.
-	queueingSmoothing = 16
-	maxQueueing       = 12 * time.Millisecond
 	// idleRoundGap without a round shows that no entry is queued, or that the group has stalled.
 	idleRoundGap = 4 * measurementInterval
 )
@@ -21,7 +17,6 @@ const (
 // roundMeter measures by how much the rounds of consensus exceed the fastest one. That time
 // is spent in queues, which on a network that is limited by packets shrink with the frames.
 type roundMeter struct {
-	queueing time.Duration
 	// samples are the latest measurements with a round, the last of which ended at sampledAt. Both are zero after idleRoundGap.
 	samples   [3]time.Duration
 	sampledAt time.Duration
@@ -39,14 +34,12 @@ func (m *roundMeter) ObserveRound(duration time.Duration) {
 }
 
 func (m *roundMeter) finishMeasurement(now time.Duration) {
-	var queueing time.Duration
 	if m.count > 0 {
-		queueing = m.totalTime/time.Duration(m.count) - min(m.fastest, cmp.Or(m.previousFastest, math.MaxInt64))
+		queueing := m.totalTime/time.Duration(m.count) - min(m.fastest, cmp.Or(m.previousFastest, math.MaxInt64))
 		m.samples, m.sampledAt = [...]time.Duration{m.samples[1], m.samples[2], queueing}, now
 	} else if now-m.sampledAt >= idleRoundGap {
 		m.samples, m.sampledAt = [3]time.Duration{}, 0
 	}
-	m.queueing += (min(queueing, maxQueueing) - m.queueing) / queueingSmoothing
 	if m.totalTime, m.count = 0, 0; now-m.epochStartedAt >= roundEpoch {
 		m.epochStartedAt, m.previousFastest, m.fastest = now, m.fastest, 0
 	}
@@ -55,14 +48,3 @@ func (m *roundMeter) finishMeasurement(now time.Duration) {
 // GetStandingQueueing returns the queueing that has lasted for three measurements, which a single
 // stall does not. It covers the network, the followers' loops and logs, and the backlog of apply.
 func (m *roundMeter) GetStandingQueueing() time.Duration { return slices.Min(m.samples[:]) }
-
-// GetReportedQueueing returns the median queueing of three measurements, for the peers'
-// saturationMeter. It is zero only for a thread without recent rounds.
-func (m *roundMeter) GetReportedQueueing() time.Duration {
-	if m.sampledAt == 0 {
-		return 0
-	}
-	sorted := m.samples
-	slices.Sort(sorted[:])
-	return max(sorted[1], 1)
-}

@@ -5,7 +5,7 @@ import "time"
 const (
 	// minSharedInterval is the batch interval from which frames limit the cluster's throughput.
 	minSharedInterval = 16 * minInterval
-	// minPiggybackInterval is reached only if a round of consensus queues for as long, or with 28 busy peers.
+	// minPiggybackInterval is reached only near saturation.
 	minPiggybackInterval = 2 * minSharedInterval
 
 	mergeInterval = 250 * time.Millisecond
@@ -17,16 +17,8 @@ const (
 
 // Thread is the state that the event loops on one goroutine share.
 type Thread struct {
-	LoadMeter
+	Controller
 	entryPacer entryPacer
-}
-
-// GetPollPeriod returns how long an event may wait for a busy thread on a shared core, or zero.
-func (t *Thread) GetPollPeriod() time.Duration {
-	if t.HasHighFanOut() {
-		return minInterval
-	}
-	return 0
 }
 
 // GetLinkGap returns the longest pause between the frames of a busy link, and the longest
@@ -62,17 +54,17 @@ func getNextBatchDeadline(sentAt, interval time.Duration) time.Duration {
 }
 
 // MergePolicy decides whether a node's event loops share one thread. Each thread sends its
-// own frames, so with a high fan-out a second one costs the network more than it saves the node.
+// own frames, so with a long interval a second one costs the cluster more than it saves the node.
 type MergePolicy struct{ decidedAt time.Duration }
 
 // IsDue reports whether to call DecideMerge.
 func (p *MergePolicy) IsDue(now time.Duration) bool { return now-p.decidedAt >= mergeInterval }
 
 // DecideMerge takes the time for which the loops have worked since the previous call.
-func (p *MergePolicy) DecideMerge(now, busyTime time.Duration, hasHighFanOut, wasMerged bool) (isMerged bool) {
+func (p *MergePolicy) DecideMerge(now, busyTime time.Duration, hasLongInterval, wasMerged bool) (isMerged bool) {
 	busyPercent := 100 * busyTime / (now - p.decidedAt)
 	if p.decidedAt = now; wasMerged {
 		return busyPercent < splitBusyPercent
 	}
-	return hasHighFanOut && busyPercent < mergeBusyPercent
+	return hasLongInterval && busyPercent < mergeBusyPercent
 }

@@ -9,6 +9,11 @@ type Instant uint32
 // MakeInstant converts a reading of the monotonic clock. The result is never zero.
 func MakeInstant(monotonic time.Duration) Instant { return max(Instant(monotonic.Microseconds()), 1) }
 
+// GetTimeSince returns the time from earlier to i, or zero if i is not later.
+func (i Instant) GetTimeSince(earlier Instant) time.Duration {
+	return time.Duration(max(int32(i-earlier), 0)) * time.Microsecond
+}
+
 func (i Instant) isAfter(other Instant) bool { return int32(i-other) > 0 }
 
 func (i Instant) limitTo(latest Instant) Instant {

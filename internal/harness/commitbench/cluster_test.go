@@ -87,7 +87,9 @@ func (c *cluster) startHost(id kv.NodeID, initial *directory.Directory) *host {
 	testcheck.RequireNoError(c.t, node.Bootstrap(store, id, initial))
 	h := &host{cluster: c, id: id, loops: c.loops[int(id-1)*(shardCount+1):]}
 	h.node, err = node.Open(node.Config{
-		Environment: h, Store: store, ShardCount: shardCount, Seed: uint64(id), Metrics: c.metrics,
+		// Frames do not queue in virtual time, so a node would derive no interval.
+		BatchInterval: 250 * time.Microsecond,
+		Environment:   h, Store: store, ShardCount: shardCount, Seed: uint64(id), Metrics: c.metrics,
 		Log: raftlog.Options{
 			Directory: "log", FS: logFS{vfs.NewMem(), h}, RunInBackground: h.RunInBackground, ReadFileID: func(string) uint64 { return 1 },
 		},

@@ -39,6 +39,8 @@ type Config struct {
 	ForcesPreloads bool
 	// AlternatesShardMerge is as in node.Config.
 	AlternatesShardMerge bool
+	// BatchInterval is as in node.Config. Frames hardly queue in virtual time, so a node rarely derives one.
+	BatchInterval time.Duration
 	// SegmentBytes is the size of a log segment; zero is 64 KiB.
 	SegmentBytes int
 	// MaxClockRateError bounds the relative error of each monotonic clock.

@@ -136,6 +136,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		PieceKeyCount:        c.config.PieceKeyCount,
 		PieceBytes:           c.config.PieceBytes,
 		AlternatesShardMerge: c.config.AlternatesShardMerge,
+		BatchInterval:        c.config.BatchInterval,
 		MaxVerificationPause: c.config.MaxVerificationPause,
 		MaxActiveRequests:    c.config.MaxActiveRequests,
 		ReadDiskUsage:        p.host.readDiskUsage,

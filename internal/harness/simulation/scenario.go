@@ -93,6 +93,7 @@ func generateScenario(seed uint64) *scenario {
 	s.sampleFeedMode(newRandom(seed, streamFeedScenario))
 	s.config.ForcesPreloads = r.sampleChance(0.15)
 	s.config.AlternatesShardMerge = seed%3 == 0
+	s.config.BatchInterval = [...]time.Duration{0, 250 * time.Microsecond, time.Millisecond, 4 * time.Millisecond, 8 * time.Millisecond}[seed%5]
 	if r.sampleChance(0.5) {
 		s.diskFault = sampleElement(r, DiskBitFlip, DiskTruncation, DiskFileRestore, DiskVolumeRestore)
 	}

@@ -18,40 +18,48 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
+// waitMode selects how a Poller sleeps.
+type waitMode uint8
+
+const (
+	// waitForAll blocks the thread until any socket has an event.
+	waitForAll waitMode = iota
+	// waitForUndelayed is waitForAll, except that delayed sockets are read only at its end.
+	waitForUndelayed
+	// waitParked is waitForAll in the runtime's poller, which frees the thread.
+	waitParked
+)
+
 // Options tunes a Poller.
 type Options struct {
 	// SpinTime is how long the Poller keeps polling after an event before it sleeps.
 	SpinTime time.Duration
-	// BusySpinTime replaces SpinTime while the loop is busy.
-	BusySpinTime time.Duration
 	// MoveToCore, if set, is called before each check for events, and reports whether
 	// the Poller has a core of its own. isActive is set while the loop is busy or receives data.
 	MoveToCore func(isActive bool) (isDedicated bool)
-	// DedicatedSpinTime replaces BusySpinTime on such a core, unless IsCoreContended is set and returns true.
+	// DedicatedSpinTime replaces SpinTime while the loop is busy on such a core, and not short of CPU.
 	DedicatedSpinTime time.Duration
-	IsCoreContended   func() bool
-	// GetPollPeriod, if set, is called on a shared core while the loop is busy. For a positive result, the
-	// Poller checks for events that often, and no event wakes it. Linux tends to queue a thread that
-	// a socket wakes behind the sender, and then leaves it there for milliseconds (journal/two-way-links.md).
-	GetPollPeriod func() time.Duration
+	// IsShortOfCPU, if set, reports whether the loop's events queue for so long that CPU time matters more than a prompt wake-up.
+	IsShortOfCPU func() bool
+	// PollPeriod is how often a busy Poller that is short of CPU checks for events on a shared core. No event wakes it
+	// then, because Linux tends to queue a thread that a socket wakes behind the sender (journal/two-way-links.md).
+	PollPeriod time.Duration
+	// InputDelay is the least time for which the Stream of a delayed Socket holds its input.
+	InputDelay time.Duration
 }
 
-func (o *Options) getSpinTime(isBusy, isDedicated bool) time.Duration {
+// getPolling returns for how long after an event the Poller polls without a pause, and whether it polls once per PollPeriod instead.
+func (o *Options) getPolling(isBusy, isDedicated bool) (spinTime time.Duration, isPeriodic bool) {
 	switch {
 	case !isBusy:
-		return o.SpinTime
-	case isDedicated && (o.IsCoreContended == nil || !o.IsCoreContended()):
-		return o.DedicatedSpinTime
+		return o.SpinTime, false
+	case o.IsShortOfCPU != nil && o.IsShortOfCPU():
+		return o.SpinTime, !isDedicated
+	case isDedicated:
+		return o.DedicatedSpinTime, false
 	default:
-		return o.BusySpinTime
+		return o.SpinTime, false
 	}
-}
-
-func (o *Options) getPollPeriod(isBusy, isDedicated bool) time.Duration {
-	if !isBusy || isDedicated || o.GetPollPeriod == nil {
-		return 0
-	}
-	return o.GetPollPeriod()
 }
 
 // Poller waits for sockets, wake-ups and one alarm.
@@ -66,6 +74,8 @@ type Poller struct {
 	hasReceived bool
 	// checkedAt is the start of the latest check for events, and previousCheckAt that of the one before.
 	checkedAt, previousCheckAt time.Duration
+	// ignoredSince is the start of the latest wait if input did not end it, and otherwise never.
+	ignoredSince time.Duration
 
 	// sockets is indexed by descriptor. mutex serializes its replacement.
 	mutex   sync.Mutex
@@ -171,15 +181,14 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 		}
 		p.previousCheckAt, p.checkedAt = p.checkedAt, now
 		isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy || now < hasTrafficUntil)
-		if period := p.options.getPollPeriod(load.isBusy, isDedicated); period > 0 {
-			if !p.isWoken.Load() {
-				sleepThread(min(period, iterationAt-now))
-			}
-			p.system.wait(now, now, false, p.handleSocketEvents)
-			continue
+		p.ignoredSince = never
+		spinTime, isPeriodic := p.options.getPolling(load.isBusy, isDedicated)
+		if isPeriodic && !p.isWoken.Load() {
+			p.ignoredSince = now
+			sleepThread(min(p.options.PollPeriod, iterationAt-now))
 		}
-		if now-activeAt < p.options.getSpinTime(load.isBusy, isDedicated) {
-			p.system.wait(now, now, false, p.handleSocketEvents)
+		if isPeriodic || now-activeAt < spinTime {
+			p.system.wait(now, now, waitForAll, p.handleSocketEvents)
 			continue
 		}
 		parkAt := max(activeAt+parkDelay, hasTrafficUntil)
@@ -194,7 +203,14 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 		} else if !mayPark {
 			deadline = min(deadline, parkAt)
 		}
-		p.system.wait(now, deadline, mayPark, p.handleSocketEvents)
+		mode := waitForAll
+		if mayPark {
+			mode = waitParked
+		} else if deadline-p.system.collectedAt <= p.options.InputDelay {
+			// No unread input of a delayed socket can be due before the deadline.
+			mode, p.ignoredSince = waitForUndelayed, now
+		}
+		p.system.wait(now, deadline, mode, p.handleSocketEvents)
 		p.isSleeping.Store(false)
 		wasParked = mayPark
 	}
@@ -211,6 +227,13 @@ func (p *Poller) handleSocketEvents(descriptor int, events eventMask) {
 // GetUnreadSince returns the earliest time at which the bytes that a Stream is consuming can have
 // arrived. An idle Poller reads them at once, so the result is then in the future. Only a Stream may call it.
 func (p *Poller) GetUnreadSince() time.Duration { return p.previousCheckAt }
+
+// GetIgnoredSince returns the time from which the input of a delayed Socket has not woken the
+// Poller. The result is in the future if it has. Only a Stream may call it.
+func (p *Poller) GetIgnoredSince() time.Duration { return p.ignoredSince }
+
+// GetInputDelay returns Options.InputDelay.
+func (p *Poller) GetInputDelay() time.Duration { return p.options.InputDelay }
 
 // Stop makes Run return.
 func (p *Poller) Stop() {

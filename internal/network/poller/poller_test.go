@@ -137,9 +137,9 @@ func TestRunDueAlarmRunsOnlyADueAlarmAndOnlyOnce(t *testing.T) {
 func TestBusyPollerOnASharedCoreHandlesWakesOncePerPeriod(t *testing.T) {
 	const period, workTime, iterationCount = 2 * time.Millisecond, 3 * time.Millisecond, 20
 	var isPolling atomic.Bool
-	p := createPoller(t, Options{GetPollPeriod: func() time.Duration {
+	p := createPoller(t, Options{PollPeriod: period, IsShortOfCPU: func() bool {
 		isPolling.Store(true)
-		return period
+		return true
 	}})
 	gaps := make(chan time.Duration, 1)
 	var finishedAt time.Duration

@@ -49,10 +49,10 @@ type Socket struct {
 	descriptor int
 	endOnce    sync.Once
 
-	// interestMutex guards interest and isEnding.
-	interestMutex sync.Mutex
-	interest      eventMask
-	isEnding      bool
+	// interestMutex guards the next three fields. undelayedInterest is interest, without eventReadable if isDelayed.
+	interestMutex               sync.Mutex
+	interest, undelayedInterest eventMask
+	isDelayed, isEnding         bool
 	// writable receives one signal for each time that interest gains eventWritable.
 	writable chan struct{}
 }
@@ -94,21 +94,47 @@ func (p *Poller) setSocket(descriptor int, socket *Socket) {
 // SetReading pauses or resumes reading.
 func (s *Socket) SetReading(isReading bool) { s.setInterest(eventReadable, isReading) }
 
-// setInterest has no effect once the Socket has ended.
+// SetDelayed states whether the Stream holds its input for at least Options.InputDelay. Such input does
+// not wake a Poller that wakes within that time anyway.
+func (s *Socket) SetDelayed(isDelayed bool) {
+	s.updateInterest(func() eventMask {
+		s.isDelayed = isDelayed
+		return s.interest
+	})
+}
+
 func (s *Socket) setInterest(event eventMask, isEnabled bool) {
+	s.updateInterest(func() eventMask {
+		if isEnabled {
+			return s.interest | event
+		}
+		return s.interest &^ event
+	})
+}
+
+// updateInterest calls getNext with interestMutex held. It has no effect once the Socket has ended.
+func (s *Socket) updateInterest(getNext func() eventMask) {
 	var err error
 	s.interestMutex.Lock()
-	next := s.interest &^ event
-	if isEnabled {
-		next |= event
-	}
-	if next != s.interest && !s.isEnding {
-		err, s.interest = s.poller.system.setInterest(s.descriptor, s.interest, next), next
+	if !s.isEnding {
+		err = s.applyInterest(getNext())
 	}
 	s.interestMutex.Unlock()
 	if err != nil {
 		s.End(err)
 	}
+}
+
+// applyInterest requires interestMutex.
+func (s *Socket) applyInterest(next eventMask) error {
+	nextUndelayed := next
+	if s.isDelayed {
+		nextUndelayed &^= eventReadable
+	}
+	system := s.poller.system
+	err := errors.Join(system.setInterest(s.descriptor, s.interest, next), system.setUndelayedInterest(s.descriptor, s.undelayedInterest, nextUndelayed))
+	s.interest, s.undelayedInterest = next, nextUndelayed
+	return err
 }
 
 func (s *Socket) handleEvents(events eventMask) {
@@ -224,7 +250,7 @@ func (s *Socket) End(cause error) {
 		defer s.interestMutex.Unlock()
 		s.isEnding = true
 		// Both fail only for a socket that is paused or already disconnected.
-		_ = s.poller.system.setInterest(s.descriptor, s.interest, 0)
+		_ = s.applyInterest(0)
 		_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR)
 		close(s.ended)
 	})

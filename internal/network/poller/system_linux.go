@@ -23,10 +23,14 @@ const unreadBytesRequest = unix.TIOCINQ
 // call wakes the runtime's monitor thread, which then polls every 20 µs.
 type systemPoller struct {
 	epoll, event, timer int
+	// undelayedEpoll has the descriptors of epoll without the delayed sockets. Only its readiness is used.
+	undelayedEpoll int
 	// timerAt is when the timer expires. It is left running if nothing is due earlier.
 	timerAt        time.Duration
 	events         [128]unix.EpollEvent
 	onWatchedEvent func()
+	// collectedAt is the time of the latest check of all sockets.
+	collectedAt time.Duration
 	// gate is in the runtime's poller and contains epoll, armed only while parked.
 	gate           *os.File
 	gateDescriptor int
@@ -35,14 +39,17 @@ type systemPoller struct {
 
 func newSystemPoller() (*systemPoller, error) {
 	s := &systemPoller{}
-	var errs [4]error
+	var errs [5]error
 	s.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	s.event, errs[1] = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	s.timer, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	s.gateDescriptor, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	s.undelayedEpoll, errs[4] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(s.gateDescriptor, true),
 		controlEpoll(s.epoll, unix.EPOLL_CTL_ADD, s.event, unix.EPOLLIN|unix.EPOLLET),
 		controlEpoll(s.epoll, unix.EPOLL_CTL_ADD, s.timer, unix.EPOLLIN|unix.EPOLLET),
+		controlEpoll(s.undelayedEpoll, unix.EPOLL_CTL_ADD, s.event, unix.EPOLLIN|unix.EPOLLET),
+		controlEpoll(s.undelayedEpoll, unix.EPOLL_CTL_ADD, s.timer, unix.EPOLLIN|unix.EPOLLET),
 		controlEpoll(s.gateDescriptor, unix.EPOLL_CTL_ADD, s.epoll, unix.EPOLLONESHOT))
 	s.gate = os.NewFile(uintptr(s.gateDescriptor), "epoll")
 	if err == nil {
@@ -61,19 +68,32 @@ func controlEpoll(epoll, operation, descriptor int, events uint32) error {
 
 // setInterest relies on epoll's events having the values of those of poll.
 func (s *systemPoller) setInterest(descriptor int, previous, next eventMask) error {
+	return changeInterest(s.epoll, descriptor, previous, next)
+}
+
+// setUndelayedInterest selects the events that end a wait with waitForUndelayed.
+func (s *systemPoller) setUndelayedInterest(descriptor int, previous, next eventMask) error {
+	return changeInterest(s.undelayedEpoll, descriptor, previous, next)
+}
+
+func changeInterest(epoll, descriptor int, previous, next eventMask) error {
+	if previous == next {
+		return nil
+	}
 	operation := unix.EPOLL_CTL_MOD
 	if next == 0 {
 		operation = unix.EPOLL_CTL_DEL
 	} else if previous == 0 {
 		operation = unix.EPOLL_CTL_ADD
 	}
-	return os.NewSyscallError("epoll_ctl", controlEpoll(s.epoll, operation, descriptor, uint32(next)))
+	return os.NewSyscallError("epoll_ctl", controlEpoll(epoll, operation, descriptor, uint32(next)))
 }
 
 func (s *systemPoller) watchEvent(descriptor int, handler func()) error {
 	s.onWatchedEvent = handler
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: watchedEventKey}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, descriptor, &event))
+	return os.NewSyscallError("epoll_ctl", errors.Join(
+		unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, descriptor, &event), unix.EpollCtl(s.undelayedEpoll, unix.EPOLL_CTL_ADD, descriptor, &event)))
 }
 
 func (s *systemPoller) interrupt() {
@@ -91,21 +111,29 @@ func (s *systemPoller) collectEvents(epoll, timeoutMilliseconds int) int {
 }
 
 // wait calls onEvents for the sockets that are ready. It may return before deadline.
-func (s *systemPoller) wait(now, deadline time.Duration, mayPark bool, onEvents func(descriptor int, events eventMask)) {
-	timeout := 0
+func (s *systemPoller) wait(now, deadline time.Duration, mode waitMode, onEvents func(descriptor int, events eventMask)) {
+	eventCount := 0
+	s.collectedAt = now
 	if deadline > now {
 		if deadline < s.timerAt || s.timerAt <= now {
 			s.timerAt = deadline
 			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline - now))}
 			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 		}
-		if mayPark {
+		switch mode {
+		case waitForAll:
+			eventCount = s.collectEvents(s.epoll, -1)
+		case waitForUndelayed:
+			s.collectEvents(s.undelayedEpoll, -1)
+		case waitParked:
 			s.park()
-		} else {
-			timeout = -1
 		}
+		s.collectedAt = ReadClock()
 	}
-	for _, event := range s.events[:s.collectEvents(s.epoll, timeout)] {
+	if deadline <= now || mode != waitForAll {
+		eventCount = s.collectEvents(s.epoll, 0)
+	}
+	for _, event := range s.events[:eventCount] {
 		if descriptor := int(event.Fd); descriptor == s.timer {
 			s.timerAt = 0
 		} else if descriptor == watchedEventKey {
@@ -141,7 +169,7 @@ func (s *systemPoller) park() {
 
 func (s *systemPoller) close() {
 	s.gate.Close()
-	for _, descriptor := range [...]int{s.epoll, s.event, s.timer} {
+	for _, descriptor := range [...]int{s.epoll, s.undelayedEpoll, s.event, s.timer} {
 		unix.Close(descriptor)
 	}
 }

@@ -21,6 +21,8 @@ type systemPoller struct {
 	mutex sync.Mutex
 	// interests starts with the read end of pipe.
 	interests []unix.PollFd
+	// collectedAt stays zero, because every socket ends a wait.
+	collectedAt time.Duration
 }
 
 func newSystemPoller() (*systemPoller, error) {
@@ -44,12 +46,15 @@ func (s *systemPoller) setInterest(descriptor int, _, next eventMask) error {
 	return nil
 }
 
+// setUndelayedInterest does nothing, because every socket ends a wait.
+func (*systemPoller) setUndelayedInterest(int, eventMask, eventMask) error { return nil }
+
 func (*systemPoller) watchEvent(int, func()) error { return errors.ErrUnsupported }
 
 // interrupt may find the pipe full, which interrupts just as well.
 func (s *systemPoller) interrupt() { _, _ = unix.Write(s.pipe[1], []byte{0}) }
 
-func (s *systemPoller) wait(now, deadline time.Duration, _ bool, onEvents func(descriptor int, events eventMask)) {
+func (s *systemPoller) wait(now, deadline time.Duration, _ waitMode, onEvents func(descriptor int, events eventMask)) {
 	s.mutex.Lock()
 	interests := slices.Clone(s.interests)
 	s.mutex.Unlock()

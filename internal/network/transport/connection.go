@@ -56,7 +56,7 @@ func (l *link) openConnection(conn net.Conn, process *peerProcess) (*connection,
 	}
 	c := &connection{link: l, process: process, socket: socket}
 	c.frameDecoder = newFrameDecoder(c.handlePayload)
-	c.receiver = receiver{line: line, from: l.peer.id, receive: t.config.Receive, fail: socket.End}
+	c.receiver = receiver{line: line, from: l.peer.id, receive: t.config.Receive, fail: socket.End, setDelayed: socket.SetDelayed}
 	l.attachConnection(c)
 	c.monitor.socket, c.monitor.queue = socket, c.queue
 	return c, nil

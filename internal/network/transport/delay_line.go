@@ -40,6 +40,9 @@ type receiver struct {
 	receive func(from kv.NodeID, frame []byte, unreadTime time.Duration) error
 	// fail ends the connection.
 	fail func(error)
+	// setDelayed is that of the socket, and isDelayed its last argument.
+	setDelayed func(bool)
+	isDelayed  bool
 
 	// clockOffset is the lowest observed difference of the arrival time and the send
 	// time, as of offsetAt. It includes the real transit, so no frame is early.
@@ -59,8 +62,12 @@ func (r *receiver) handlePayload(payload []byte) error {
 	}
 	frame, timing := payload[:frameBytes:frameBytes], payload[frameBytes:]
 	sentAt, delay := time.Duration(binary.LittleEndian.Uint64(timing)), time.Duration(binary.LittleEndian.Uint64(timing[8:]))
+	if inputDelay := r.line.poller.GetInputDelay(); r.isDelayed != (inputDelay > 0 && delay >= inputDelay) {
+		r.isDelayed = !r.isDelayed
+		r.setDelayed(r.isDelayed)
+	}
 	now := poller.ReadClock()
-	unqueuedArrival := r.convertSendTime(sentAt, now)
+	unqueuedArrival := r.convertSendTime(sentAt, min(r.line.poller.GetIgnoredSince(), now), now)
 	// A late frame that was not in the socket at the poller's previous check was delayed by the network until then.
 	arrivedAt := min(max(unqueuedArrival, r.line.poller.GetUnreadSince()), now)
 	if delay <= 0 && r.heldBytes == 0 {
@@ -79,12 +86,15 @@ func (r *receiver) handlePayload(payload []byte) error {
 	return nil
 }
 
-// convertSendTime returns when a frame would have arrived without any queueing.
-func (r *receiver) convertSendTime(sentAt, now time.Duration) time.Duration {
+// convertSendTime returns when a frame would have arrived without any queueing. It was
+// read at now, and may have arrived unnoticed from ignoredSince on.
+func (r *receiver) convertSendTime(sentAt, ignoredSince, now time.Duration) time.Duration {
 	if r.offsetAt == 0 {
 		r.clockOffset = now - sentAt
 	}
-	r.clockOffset, r.offsetAt = min(r.clockOffset+(now-r.offsetAt)/clockDriftDivisor, now-sentAt), now
+	// Only a frame that was late before the poller ignored its socket is evidence of a drift.
+	latestOffset := max(r.clockOffset, ignoredSince-sentAt)
+	r.clockOffset, r.offsetAt = min(r.clockOffset+(now-r.offsetAt)/clockDriftDivisor, latestOffset, now-sentAt), now
 	return sentAt + r.clockOffset
 }
 

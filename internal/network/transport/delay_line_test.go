@@ -52,3 +52,14 @@ func TestReleaseHeapRemovesTheEarliest(t *testing.T) {
 		}})
 	})
 }
+
+func TestLateReadsOfAnIgnoredSocketAreNoClockDrift(t *testing.T) {
+	const ignoredTime = 900 * time.Microsecond
+	var frames receiver
+	frames.convertSendTime(time.Second, time.Second, time.Second)
+	for sentAt := time.Second; sentAt < time.Minute; sentAt += time.Second {
+		if arrivedAt := frames.convertSendTime(sentAt, sentAt, sentAt+ignoredTime); arrivedAt != sentAt {
+			t.Fatalf("arrived_at=%v, expected %v", arrivedAt, sentAt)
+		}
+	}
+}

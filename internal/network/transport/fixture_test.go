@@ -88,7 +88,7 @@ func (n *testNetwork) createNode(config Config) *testNode {
 	config.OnConnectionLost = func(peer kv.NodeID) { node.losses <- peer }
 	config.FindReceivingLoop = func(lane Lane) int { return int(lane) % testLoopCount }
 	for range testLoopCount {
-		p, err := poller.New(poller.Options{})
+		p, err := poller.New(poller.Options{InputDelay: time.Millisecond})
 		requireNoError(n.t, err)
 		n.t.Cleanup(p.Close)
 		config.Pollers = append(config.Pollers, p)

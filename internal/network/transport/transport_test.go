@@ -121,7 +121,7 @@ func TestSendTimeFollowsTheFastestTransitOnAnyClock(t *testing.T) {
 		// The receiver read this one late, and one second of drift is allowed.
 		{3*time.Second - 4990*time.Microsecond, 5 * time.Millisecond, 110 * time.Microsecond},
 	} {
-		if actual := r.convertSendTime(step.sentAt+senderLead, step.sentAt+step.transit) - step.sentAt; actual != step.expected {
+		if actual := r.convertSendTime(step.sentAt+senderLead, step.sentAt+step.transit, step.sentAt+step.transit) - step.sentAt; actual != step.expected {
 			t.Errorf("frame %d arrives %v after its send, expected %v", index, actual, step.expected)
 		}
 	}

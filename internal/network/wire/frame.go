@@ -82,7 +82,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 96
+const FrameHeaderBytes = 88
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -94,12 +94,10 @@ type FrameHeader struct {
 	Incarnation uint64
 	// LogPosition is the durable end of the sender's Raft log.
 	LogPosition uint64
-	// BatchInterval is what the sending loop asks of the nodes that send it requests, in nanoseconds.
-	BatchInterval uint64
 	// QueueDelay is the standing delay of the sending loop, its log or its store, in nanoseconds.
 	QueueDelay uint64
-	// RoundQueueing is the standing queueing in the rounds of the sending loop, in nanoseconds, or zero if it has no rounds.
-	RoundQueueing uint64
+	// Queueing is how long frames have recently waited for the sending loop, in nanoseconds. Batch intervals follow it.
+	Queueing uint64
 	// DirectoryVersion is that of the sender's directory, and RestoreState the result of its GetRestoreState.
 	DirectoryVersion, RestoreState uint64
 	// HistoryID is that directory's.
@@ -116,9 +114,8 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.RunID)
 	codec.Fixed(c, &h.Incarnation)
 	codec.Fixed(c, &h.LogPosition)
-	codec.Fixed(c, &h.BatchInterval)
 	codec.Fixed(c, &h.QueueDelay)
-	codec.Fixed(c, &h.RoundQueueing)
+	codec.Fixed(c, &h.Queueing)
 	codec.Fixed(c, &h.DirectoryVersion)
 	codec.Fixed(c, &h.RestoreState)
 	codec.Fixed(c, &h.HistoryID)

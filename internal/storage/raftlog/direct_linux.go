@@ -15,11 +15,12 @@ import (
 const maxAsyncWriteBytes = 2 << 20
 
 // supportsDirectIO reports whether the file at path accepts direct writes of whole
-// blocks. Other file systems than ext4 and XFS may complete them within io_submit.
+// blocks. Other file systems than ext4 and XFS may complete them within io_submit,
+// which is acceptable only for tmpfs, where a write is a copy in memory.
 func supportsDirectIO(path string) bool {
 	var fileSystem unix.Statfs_t
 	var status unix.Statx_t
-	if unix.Statfs(path, &fileSystem) != nil || (fileSystem.Type != unix.EXT4_SUPER_MAGIC && fileSystem.Type != unix.XFS_SUPER_MAGIC) {
+	if unix.Statfs(path, &fileSystem) != nil || (fileSystem.Type != unix.EXT4_SUPER_MAGIC && fileSystem.Type != unix.XFS_SUPER_MAGIC && fileSystem.Type != unix.TMPFS_MAGIC) {
 		return false
 	}
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
