@@ -25,4 +25,4 @@ The three parts were not measured separately, and `batchDelay` was not tuned. `B
 **Cost.** Credits wait behind a batch, which is their p99 above. If a pending debit waits for a failover, they wait as long: 383 ms in the script of that case.
 
 **Limits.** If another key before the debit has changed since the snapshot, all keys are read again, and the decline can still become a conflict.
-The queue limit now applies only behind a lock that is over a second old, and no test covers that refusal.
+The queue limit now applies only behind a lock that is over a second old. `TestQueueBehindAnUndecidedDebitRefusesOnlyTheExcessAddsThatDependOnIt` covers it.
