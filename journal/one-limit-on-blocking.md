@@ -21,6 +21,17 @@ large transactions refused others for 17 ms, instead of 28 s.
 
 **Tests that changed.** Two hazard scripts held a lock for 1 to 2.5 s in a first attempt. Their holders are now retries with the highest limit.
 
+## Hung transactions in a queue
+
+The limit is per holder. On six processes, a put behind 40 queued transactions of a paused client took 0.7 s, but behind 6 of a live client whose workers hung it took 4.4 s.
+That is open. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Abort the connection's other waiters at each abort, as for a silent one | It aborts healthy transactions that share the connection. Their retries keep their priority, and queue ahead again |
+| Abort that connection's next holders at their first report, with a new priority | Still about 60 ms each, and a slow healthy transaction could starve |
+| Let a commit that has waited for a limit pass older open transactions | It breaks the order of wound-wait: an older transaction that waits for the commit's claim could hold a key that the commit needs |
+
 ## What an operator sees
 
 `status` said healthy during that outage, because it looked only at leases and replication. A commit without a response after 1 s now counts as stalled. That is above

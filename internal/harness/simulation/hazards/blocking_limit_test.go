@@ -9,6 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -226,6 +227,24 @@ func TestQueuedTransactionsOfALiveConnectionOutlastItsIdleOne(t *testing.T) {
 		queued.submitCommit(makeAdd(alice, 1)).requireCommit()
 	}
 	queue[0].submitCommit().requireError(reasonConflict)
+}
+
+func TestHungTransactionsOfALiveConnectionShareOneBlockingLimit(t *testing.T) {
+	const hungCount = 5
+	s := startScript(t)
+	connection := s.coordinator.Connect()
+	s.queueLockingReads(hungCount, func(int) *transaction { return s.beginOnConnection(connection, true) })
+	transfer := s.submitBatch(s.rival, makeTransfer(10)...)
+	for !transfer.IsDone() {
+		connection.SendHeartbeat()
+		s.runFor(200 * time.Millisecond)
+	}
+	transfer.requireLatency(0, hungCount*(blockingLimit+maxReleaseDelay))
+	var violation error
+	if latency := transfer.Completed - transfer.Submitted; latency >= 2*blockingLimit {
+		violation = fmt.Errorf("latency=%v behind hung_count=%d transactions", latency, hungCount)
+	}
+	testcheck.ExpectFailure(t, "Hung transactions of a live client block a key in turn", violation)
 }
 
 func TestQueuedCommitOfASilentConnectionIsNotAborted(t *testing.T) {
