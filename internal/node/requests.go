@@ -43,7 +43,7 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 func (n *Node) DescribeInFrame(frame *parakvv1.ResponseFrame) {
 	frame.ClusterId, frame.NodeId, frame.Incarnation = n.GetDirectory().ClusterID, uint32(n.id), coordinator.GetClientIncarnation(n.run.Incarnation)
 	frame.ClusterTime, frame.CoordinatorLoadPercent = uint64(n.clock.Peek()), n.GetCoordinatorLoadPercent()
-	frame.NodeIsSlow, frame.NodeIsDraining = n.IsSlowForClients(), n.IsDraining()
+	frame.NodeIsSlow, frame.NodeIsDraining = n.IsSlowForClients(), n.IsDraining() || n.isShuttingDown()
 }
 
 func (n *Node) newNotReadyError() *parakvv1.Error {

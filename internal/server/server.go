@@ -10,9 +10,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
@@ -27,12 +25,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
-)
-
-const (
-	// drainTimeout is how long requests in progress may delay a shutdown.
-	drainTimeout      = 2 * time.Second
-	drainPollInterval = 5 * time.Millisecond
 )
 
 // Server is one node process.
@@ -141,7 +133,9 @@ func (s *Server) Run(ctx context.Context) error {
 		s.releaseResources()
 		return err
 	}
-	s.frontend = &frontend.Frontend{Draining: ctx, GetBackend: s.getBackend, Logger: s.config.Logger, Metrics: s.metrics}
+	drainingCtx, closeStreams := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeStreams()
+	s.frontend = &frontend.Frontend{Draining: drainingCtx, GetBackend: s.getBackend, Logger: s.config.Logger, Metrics: s.metrics}
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
 	defer statusPool.Close()
 	grpcServer := s.newGRPCServer(statusPool)
@@ -170,7 +164,7 @@ func (s *Server) Run(ctx context.Context) error {
 	services.Go(func() {
 		select {
 		case <-ctx.Done():
-			s.drainRequests(grpcServer)
+			s.shutDown(grpcServer, closeStreams)
 			stopStore()
 		case <-storeCtx.Done():
 		}
@@ -186,17 +180,6 @@ func (s *Server) Run(ctx context.Context) error {
 		s.config.Logger.Info("stopped")
 	}
 	return err
-}
-
-func (s *Server) drainRequests(grpcServer *grpc.Server) {
-	s.health.Shutdown()
-	timer := time.AfterFunc(drainTimeout, grpcServer.Stop)
-	defer timer.Stop()
-	deadline := time.Now().Add(drainTimeout)
-	grpcServer.GracefulStop()
-	for s.frontend.HasDirectStreams() && time.Now().Before(deadline) {
-		time.Sleep(drainPollInterval)
-	}
 }
 
 // setHealth sets the status of the whole server and of the KeyValue service.

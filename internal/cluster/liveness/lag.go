@@ -29,6 +29,7 @@ const (
 // peerLag is the latest LagReport of a peer. Only the atomic fields are safe for any goroutine.
 type peerLag struct {
 	isSlow, hasSlowDisk atomic.Bool
+	isShuttingDown      atomic.Bool
 	report              *wire.LagReport
 	reportedAt          time.Duration
 	roundTrips          movingMinimum
@@ -109,6 +110,7 @@ func (t *Tracker) SendLagReport(to kv.NodeID) {
 	report := &wire.LagReport{
 		PeakLag: t.lag.peakLag, TypicalLag: t.lag.typicalLag.median, IsSlow: t.lag.isSlow,
 		TypicalSyncDuration: t.lag.typicalSync.median, HasSlowDisk: t.lag.disk.isSlow,
+		IsShuttingDown: t.GetSlowness(t.config.NodeID) == SlownessShutdown,
 	}
 	if t.isInOwnZone(t.directory.FindNode(to)) {
 		for _, link := range t.lag.links {
@@ -123,11 +125,13 @@ func (t *Tracker) HandleLagReport(from kv.NodeID, report *wire.LagReport, now ti
 	lag := &t.getOrCreatePeer(from).lag
 	lag.report, lag.reportedAt, lag.isNeighbor = report, now, t.isInOwnZone(t.directory.FindNode(from))
 	lag.typicalSync.Store(int64(report.TypicalSyncDuration))
-	t.setPeerSlowness(lag, report.IsSlow, report.HasSlowDisk)
+	t.setPeerSlowness(lag, report)
 }
 
-func (t *Tracker) setPeerSlowness(lag *peerLag, isSlow, hasSlowDisk bool) {
-	if wasSlow, hadSlowDisk := lag.isSlow.Swap(isSlow), lag.hasSlowDisk.Swap(hasSlowDisk); wasSlow != isSlow || hadSlowDisk != hasSlowDisk {
+func (t *Tracker) setPeerSlowness(lag *peerLag, report *wire.LagReport) {
+	wasSlow, hadSlowDisk := lag.isSlow.Swap(report.IsSlow), lag.hasSlowDisk.Swap(report.HasSlowDisk)
+	wasShuttingDown := lag.isShuttingDown.Swap(report.IsShuttingDown)
+	if wasSlow != report.IsSlow || hadSlowDisk != report.HasSlowDisk || wasShuttingDown != report.IsShuttingDown {
 		t.config.OnChange()
 	}
 }
@@ -201,7 +205,7 @@ func (t *Tracker) expireLagReports(now time.Duration) {
 	for p := range t.iteratePeers() {
 		if p.lag.report != nil && now-p.lag.reportedAt >= lagReportLifetime {
 			p.lag.report = nil
-			t.setPeerSlowness(&p.lag, false, false)
+			t.setPeerSlowness(&p.lag, &wire.LagReport{})
 		}
 	}
 }

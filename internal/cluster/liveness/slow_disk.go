@@ -36,11 +36,15 @@ const (
 	SlownessDepletedDisk
 	// SlownessNode is one for which IsSlow holds.
 	SlownessNode
+	// SlownessShutdown is a node that is about to exit.
+	SlownessShutdown
 )
 
 // GetSlowness takes any node, also this one. Any goroutine may call it.
 func (t *Tracker) GetSlowness(node kv.NodeID) Slowness {
 	switch lag := &t.getOrCreatePeer(node).lag; {
+	case lag.isShuttingDown.Load():
+		return SlownessShutdown
 	case lag.isSlow.Load():
 		return SlownessNode
 	case t.GetStoragePressure(node) == wire.PressureDiskDepleted:

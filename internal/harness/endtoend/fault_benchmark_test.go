@@ -21,9 +21,8 @@ var (
 )
 
 const (
-	// A failover must keep these bounds.
-	maxFailoverTransferMS, maxFailoverRecoverySeconds = 1000, 2
-	maxStrandedReadMS                                 = 600
+	maxFailoverRecoverySeconds = 2
+	maxStrandedReadMS          = 600
 
 	slowStallTime, slowRunTime = 200 * time.Millisecond, 5 * time.Millisecond
 	slowSyncDelay              = 200 * time.Millisecond
@@ -32,12 +31,18 @@ const (
 )
 
 // faultBounds is what a case requires besides that no transfer fails.
-type faultBounds int
+type faultBounds struct {
+	// maxTransferMS, if not zero, also requires a recovery within maxFailoverRecoverySeconds.
+	maxTransferMS     float64
+	limitsP99Increase bool
+}
 
-const (
-	boundNothing faultBounds = iota
-	boundFailover
-	boundP99Increase
+var (
+	boundNothing     = faultBounds{}
+	boundExit        = faultBounds{maxTransferMS: 250}
+	boundSilence     = faultBounds{maxTransferMS: 700}
+	boundFailover    = faultBounds{maxTransferMS: 1000}
+	boundP99Increase = faultBounds{limitsP99Increase: true}
 )
 
 // faultTarget is a cluster under load, with the nodes that a fault affects.
@@ -74,11 +79,15 @@ func (t faultTarget) crashWithStrandedTransfers(ctx context.Context) error {
 }
 
 var (
-	killPhases = []faultPhase{
-		{"kill", func(t faultTarget, ctx context.Context) error { return t.Kill(ctx, t.nodes) }},
-		{"restart", func(t faultTarget, ctx context.Context) error { return t.Restart(ctx, t.nodes) }},
+	restartPhase = faultPhase{"restart", func(t faultTarget, ctx context.Context) error { return t.Restart(ctx, t.nodes) }}
+	killPhases   = []faultPhase{{"kill", func(t faultTarget, ctx context.Context) error { return t.Kill(ctx, t.nodes) }}, restartPhase}
+	stopPhases   = []faultPhase{{"stop", func(t faultTarget, ctx context.Context) error { return t.Stop(ctx, t.nodes) }}, restartPhase}
+	pausePhases  = []faultPhase{
+		{"pause", func(t faultTarget, ctx context.Context) error { return t.Pause(ctx, t.nodes) }},
+		{"resume", func(t faultTarget, ctx context.Context) error { return t.Resume(ctx, t.nodes) }},
 	}
-	healPhase = faultPhase{"heal", func(t faultTarget, ctx context.Context) error { return t.Heal(ctx) }}
+	partitionPhases = []faultPhase{{"partition", func(t faultTarget, ctx context.Context) error { return t.Partition(ctx, t.nodes, false) }}, healPhase}
+	healPhase       = faultPhase{"heal", func(t faultTarget, ctx context.Context) error { return t.Heal(ctx) }}
 )
 
 func (t faultTarget) throttleNodes(ctx context.Context) error {
@@ -144,10 +153,14 @@ func BenchmarkFaults(b *testing.B) {
 		bounds      faultBounds
 		phases      []faultPhase
 	}{
-		{"leader-killed", selectLeader, boundFailover, killPhases},
-		{"coordinator-killed", selectCoordinator, boundFailover, killPhases},
+		{"leader-killed", selectLeader, boundExit, killPhases},
+		{"coordinator-killed", selectCoordinator, boundExit, killPhases},
 		{"stranded", selectIdlestLeader, boundFailover, []faultPhase{strandPhase}},
-		{"zone-killed", selectZone, boundFailover, killPhases},
+		{"zone-killed", selectZone, boundExit, killPhases},
+		{"leader-stopped", selectLeader, boundExit, stopPhases},
+		{"leader-paused", selectLeader, boundSilence, pausePhases},
+		{"zone-paused", selectZone, boundSilence, pausePhases},
+		{"zone-cut-off", selectZone, boundSilence, partitionPhases},
 		{"leader-slow", selectLeader, boundFailover, []faultPhase{{"slow", faultTarget.throttleNodes}, healPhase}},
 		{"slow-syncs", selectLeader, boundFailover, makeSyncDelayPhases(slowSyncDelay)},
 		{"leader-syncs-10ms", selectLeader, boundP99Increase, makeSyncDelayPhases(smallSyncDelay)},
@@ -174,11 +187,11 @@ func BenchmarkFaults(b *testing.B) {
 				b.Logf("phase=%s steady_p99_ms=%.1f slowest_ms=%.0f recovery_seconds=%d; p99 of each second: %.0f", phase.name, steadyP99, slowestMS, recoverySeconds, p99s)
 				settledP99 := computeP99(b, seconds[maxFailoverRecoverySeconds:])
 				b.ReportMetric(settledP99, phase.name+"-settled-p99-ms")
-				if fault.bounds == boundP99Increase && settledP99 > steadyP99+maxP99IncreaseMS {
+				if fault.bounds.limitsP99Increase && settledP99 > steadyP99+maxP99IncreaseMS {
 					b.Errorf("phase=%s has settled_p99_ms=%.1f, which exceeds the steady p99 by more than %d ms", phase.name, settledP99, maxP99IncreaseMS)
 				}
-				if fault.bounds == boundFailover && (slowestMS > maxFailoverTransferMS || recoverySeconds > maxFailoverRecoverySeconds) {
-					b.Errorf("phase=%s exceeds slowest_ms=%d or recovery_seconds=%d", phase.name, maxFailoverTransferMS, maxFailoverRecoverySeconds)
+				if fault.bounds.maxTransferMS != 0 && (slowestMS > fault.bounds.maxTransferMS || recoverySeconds > maxFailoverRecoverySeconds) {
+					b.Errorf("phase=%s exceeds slowest_ms=%.0f or recovery_seconds=%d", phase.name, fault.bounds.maxTransferMS, maxFailoverRecoverySeconds)
 				}
 			}
 		})

@@ -193,6 +193,7 @@ func TestTransferLatencyAfterAFault(t *testing.T) {
 		"leaseholder powered off": {func(l *transferLoad) { l.getLeaseholderHost().Crash(CrashPowerLoss) }, failoverTime, 3 * ms / 2},
 		"zone killed":             {func(l *transferLoad) { l.crashZone(CrashProcess) }, killedFailoverTime, ms},
 		"coordinator killed":      {func(l *transferLoad) { l.coordinators[0].Crash(CrashProcess) }, killedFailoverTime, 3 * ms / 2},
+		"leaseholder shut down":   {func(l *transferLoad) { l.getLeaseholderHost().ShutDown(time.Second) }, 20 * ms, 3 * ms / 2},
 		"zone powered off": {func(l *transferLoad) {
 			l.clientDelay = clientSilenceTimeout
 			l.crashZone(CrashPowerLoss)

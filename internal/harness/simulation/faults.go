@@ -26,6 +26,7 @@ type fault struct {
 var faultsByName = map[string]fault{
 	"crash":             {(*injector).startCrash, true},
 	"crash_at_output":   {(*injector).startArmedCrash, true},
+	"shutdown":          {(*injector).startShutdown, true},
 	"pause":             {(*injector).startPause, true},
 	"pause_with_clock":  {(*injector).startPauseWithClock, true},
 	"loop_stall":        {(*injector).startLoopStall, true},

@@ -20,6 +20,8 @@ type LagReport struct {
 	TypicalSyncDuration time.Duration
 	// HasSlowDisk is set while that is far above its peers'.
 	HasSlowDisk bool
+	// IsShuttingDown is set from when the sender was asked to exit.
+	IsShuttingDown bool
 	// RoundTrips is set only in a report to a node of the sender's zone.
 	RoundTrips []ZoneRoundTrip
 }
@@ -38,6 +40,7 @@ func (m *LagReport) Code(c *codec.Codec) {
 	c.Bool(&m.IsSlow)
 	codec.Int(c, &m.TypicalSyncDuration)
 	c.Bool(&m.HasSlowDisk)
+	c.Bool(&m.IsShuttingDown)
 	codec.Slice(c, &m.RoundTrips, func(roundTrip *ZoneRoundTrip, c *codec.Codec) {
 		c.String(&roundTrip.Zone)
 		codec.Int(c, &roundTrip.Duration)

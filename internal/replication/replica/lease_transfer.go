@@ -84,22 +84,35 @@ func (r *Replica) isPreferredLeaseholder() bool { return r.findPreferredLeasehol
 // that is less slow. It needs no valid lease, because the promises may reach a slow
 // node only after they have expired. It reports whether it needs another tick.
 func (r *Replica) transferLeaseIfSlow() (isPending bool) {
-	l, tracker := r.leadership, r.context.Liveness
-	slowness := tracker.GetSlowness(r.context.NodeID)
-	if slowness == liveness.SlownessNone || l.transferDeadline != 0 {
+	l := r.leadership
+	if r.context.Liveness.GetSlowness(r.context.NodeID) == liveness.SlownessNone || l.transferDeadline != 0 {
 		return false
 	}
 	for _, id := range r.context.Directory.ListLeaseCandidates(r.group) {
-		f := r.findFollower(id)
-		if f == nil || !slices.Contains(r.membership.Voters, id) || r.isKnownLogOnly(id) || tracker.GetSlowness(id.Node()) >= slowness || tracker.IsSuspected(id.Node()) {
+		if !r.isLessSlowVoter(id) {
 			continue
 		}
-		if isPending = true; f.isCurrent && f.commitIndex >= l.membershipIndex && l.proposedVoters == nil {
+		isPending = true
+		if f := r.findFollower(id); f.isCurrent && f.commitIndex >= l.membershipIndex && l.proposedVoters == nil {
 			r.startTransfer(id)
 			break
 		}
 	}
 	return isPending
+}
+
+// isLessSlowVoter reports whether id is a live follower that would serve better than this leader, once it is current.
+func (r *Replica) isLessSlowVoter(id kv.ReplicaID) bool {
+	tracker := r.context.Liveness
+	return r.findFollower(id) != nil && slices.Contains(r.membership.Voters, id) && !r.isKnownLogOnly(id) &&
+		tracker.GetSlowness(id.Node()) < tracker.GetSlowness(r.context.NodeID) && !tracker.IsSuspected(id.Node())
+}
+
+// HasLeaseToTransfer reports whether any leader has a less slow voter to take its lease.
+func (h *Host) HasLeaseToTransfer() bool {
+	return slices.ContainsFunc(h.replicas, func(r *Replica) bool {
+		return r.leadership != nil && slices.ContainsFunc(r.context.Directory.ListLeaseCandidates(r.group), r.isLessSlowVoter)
+	})
 }
 
 // TransferLease starts to move the lease of group to its replica on target.

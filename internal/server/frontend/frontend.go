@@ -14,7 +14,7 @@ import (
 
 // Frontend outlives the nodes of its process, which replaces a node that has lost its data.
 type Frontend struct {
-	// Draining ends when a shutdown begins.
+	// Draining ends when a shutdown stops accepting requests.
 	Draining context.Context
 	// GetBackend returns the running node, or the status of a definite failure.
 	GetBackend func() (*Backend, error)
