@@ -62,8 +62,9 @@ func (s *TransactionSet) Add(id TransactionID) {
 			clear(bucket.filter)
 			s.expired = slices.Delete(s.expired, 0, 1)
 		} else if index >= 0 {
-			// The previous bucket predicts the size, which saves growing the slice.
-			bucket.ids = make([]TransactionID, 0, min(len(s.buckets[index].ids)*9/8, maxBucketIDCount))
+			// The previous period predicts the size, which saves growing the slice. Its last bucket may be a small remainder.
+			idCount := max(len(s.buckets[index].ids), len(s.buckets[max(index-1, 0)].ids))
+			bucket.ids = make([]TransactionID, 0, min(idCount*9/8, maxBucketIDCount))
 		}
 		index++
 		s.buckets = slices.Insert(s.buckets, index, bucket)
@@ -139,11 +140,12 @@ func (s *TransactionSet) Expire(threshold hlc.Timestamp) {
 		return
 	}
 	if s.viewCount == 0 {
-		clear(s.expired)
-		s.expired = append(s.expired[:0], s.buckets[:expiredCount]...)
 		for index := 0; invariants.Enabled && index < expiredCount; index++ {
-			clear(s.expired[index].ids)
+			clear(s.buckets[index].ids)
 		}
+		// One further bucket is kept for a load at which periods differ in their number of buckets.
+		s.expired = slices.Delete(s.expired, 0, max(len(s.expired)-1, 0))
+		s.expired = append(s.expired, s.buckets[:expiredCount]...)
 	}
 	s.buckets = slices.Delete(s.buckets, 0, expiredCount)
 }

@@ -37,6 +37,9 @@ type Store interface {
 // Estimator holds the estimates of one node. The zero value is ready.
 type Estimator struct {
 	ranges map[kv.RangeID]*estimate
+	// spareRanges and estimates are reused by each update.
+	spareRanges map[kv.RangeID]*estimate
+	estimates   []*estimate
 }
 
 type estimate struct {
@@ -81,8 +84,12 @@ func (e *Estimator) Update(store Store, d *directory.Directory, groups []kv.Grou
 
 // selectRanges keeps only the estimates of the ranges of groups, and returns them.
 func (e *Estimator) selectRanges(d *directory.Directory, groups []kv.GroupID) []*estimate {
-	previous, estimates := e.ranges, make([]*estimate, 0, len(e.ranges))
-	e.ranges = make(map[kv.RangeID]*estimate, len(previous))
+	if e.ranges == nil {
+		e.ranges, e.spareRanges = map[kv.RangeID]*estimate{}, map[kv.RangeID]*estimate{}
+	}
+	clear(e.estimates)
+	previous, estimates := e.ranges, e.estimates[:0]
+	e.ranges, e.spareRanges = e.spareRanges, previous
 	for _, group := range groups {
 		for index := range d.IterateRangeIndexes(group) {
 			id := d.Ranges[index].ID
@@ -94,6 +101,8 @@ func (e *Estimator) selectRanges(d *directory.Directory, groups []kv.GroupID) []
 			e.ranges[id], estimates = r, append(estimates, r)
 		}
 	}
+	clear(previous)
+	e.estimates = estimates
 	return estimates
 }
 
@@ -108,7 +117,11 @@ func (r *estimate) updateLoad(period time.Duration, nodeKeyCount int) {
 		r.LoadQuantiles = findLoadQuantiles(r.sampledKeys, maxQuantileCount*r.keyCount/nodeKeyCount)
 	}
 	r.staleness, r.wasUsed = r.staleness+r.keyCount+1, r.wasUsed || r.keyCount > 0
-	r.sampledKeys, r.keyCount, r.hasLoad = nil, 0, true
+	clear(r.sampledKeys)
+	if cap(r.sampledKeys) > minLoadSampleCount {
+		r.sampledKeys = nil
+	}
+	r.sampledKeys, r.keyCount, r.hasLoad = r.sampledKeys[:0], 0, true
 }
 
 // findLoadSplitKey returns the key that divides keys most evenly. It returns nil
@@ -149,7 +162,9 @@ func measureSizes(store Store, estimates []*estimate, maxRangeBytes uint64) (err
 			usedCount++
 		}
 	}
-	for _, r := range slices.SortedStableFunc(slices.Values(estimates), func(left, right *estimate) int { return cmp.Compare(right.staleness, left.staleness) }) {
+	byStaleness := slices.Clone(estimates)
+	slices.SortStableFunc(byStaleness, func(left, right *estimate) int { return cmp.Compare(right.staleness, left.staleness) })
+	for _, r := range byStaleness {
 		switch {
 		case !r.isMeasured && newCount < maxNewRangeCount:
 			newCount++

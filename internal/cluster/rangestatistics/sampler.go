@@ -61,6 +61,6 @@ func (s *Sampler) TakeSample() Sample {
 	if len(s.keys) < maxSampleCount/16 {
 		s.shift = 0
 	}
-	s.keys = nil
+	s.keys = make([][]byte, 0, min(2*len(s.keys), maxSampleCount))
 	return sample
 }

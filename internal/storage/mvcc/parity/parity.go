@@ -46,7 +46,8 @@ func computeParitySizes(tableBytes int64) (checksumBytes, stripeBytes int64) {
 
 // visitSectors reads tableBytes from table. Only the last sector may be short.
 func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sector []byte)) error {
-	buffer, index := make([]byte, min(tableBytes, tablefs.PieceBytes)), 0
+	buffer, index := tablefs.BufferPool.Grow(nil, int(min(tableBytes, tablefs.PieceBytes))), 0
+	defer tablefs.BufferPool.Free(buffer)
 	for offset := int64(0); offset < tableBytes; offset += tablefs.PieceBytes {
 		piece := buffer[:min(tableBytes-offset, tablefs.PieceBytes)]
 		if err := tablefs.ReadFullAt(table, piece, offset); err != nil {
@@ -62,7 +63,9 @@ func visitSectors(table io.ReaderAt, tableBytes int64, visit func(index int, sec
 
 func computeParity(table io.ReaderAt, tableBytes int64) (*tableParity, error) {
 	checksumBytes, stripeBytes := computeParitySizes(tableBytes)
-	p := &tableParity{tableBytes: tableBytes, checksums: make([]byte, 0, checksumBytes), stripes: make([]byte, stripeBytes)}
+	p := &tableParity{tableBytes: tableBytes, checksums: tablefs.BufferPool.Grow(nil, int(checksumBytes))}
+	p.stripes = tablefs.BufferPool.Grow(nil, int(stripeBytes))[:stripeBytes]
+	clear(p.stripes)
 	return p, visitSectors(table, tableBytes, func(index int, sector []byte) {
 		p.checksums = binary.BigEndian.AppendUint32(p.checksums, crc32.Checksum(sector, castagnoliTable))
 		addToStripe(p.stripes, index, sector)
@@ -122,7 +125,7 @@ func computeChecksumsOffset(tableBytes int64) int64 {
 
 func encodeParity(p *tableParity) []byte {
 	const maxHeaderBytes = 64
-	encoded := codec.Append(make([]byte, 0, maxHeaderBytes+len(p.checksums)+len(p.stripes)), p)
+	encoded := codec.Append(tablefs.BufferPool.Grow(nil, maxHeaderBytes+len(p.checksums)+len(p.stripes)), p)
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
 }
 

@@ -186,7 +186,11 @@ func WriteFile(fs vfs.FS, path string) error {
 		return err
 	}
 	file = tablefs.NewPacedFile(file, nil)
-	_, err = file.Write(encodeParity(parity))
+	encoded := encodeParity(parity)
+	_, err = file.Write(encoded)
+	for _, buffer := range [...][]byte{encoded, parity.checksums, parity.stripes} {
+		tablefs.BufferPool.Free(buffer)
+	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package sstwriter
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -47,6 +46,7 @@ func (c *compressor) compressBlock(b *dataBlock) (compressed []byte) {
 		compressed = c.keyOutput
 	}
 	if isTrial || c.usesGeneralEncoder {
+		c.output = blockPool.Grow(c.output[:0], s2.MaxEncodedLen(len(b.data)))
 		c.output = s2.EncodeSnappy(c.output[:cap(c.output)], b.data)
 		if c.usesGeneralEncoder = !isTrial || 100*len(c.output) < (100-minGeneralGainPercent)*len(compressed); c.usesGeneralEncoder {
 			compressed = c.output
@@ -62,7 +62,7 @@ func (c *compressor) compressBlock(b *dataBlock) (compressed []byte) {
 func encodeKeyMatches(buffer []byte, b *dataBlock) []byte {
 	// A copy saves at least 1 byte, and the literal before it has at most 5 bytes of header.
 	maxBytes := binary.MaxVarintLen64 + 2*len(b.data) + shortLiteralBytes
-	output, data := slices.Grow(buffer[:0], maxBytes)[:maxBytes], b.data
+	output, data := blockPool.Grow(buffer[:0], maxBytes)[:maxBytes], b.data
 	outputBytes, encodedBytes := binary.PutUvarint(output, uint64(len(data))), 0
 	var latestBySignature [1 << signatureHashBits]keyLocation
 	var previous keyLocation

@@ -26,6 +26,7 @@ const (
 // Pebble takes the first byte of each of userProperties for the number of a collector.
 func (w *Writer) FinishTable(userProperties map[string][]byte) (tableBytes uint64, err error) {
 	w.writeDataBlock(nil)
+	w.freeBlockBuffers()
 	w.properties.DataSize = w.writtenBytes
 	filter := w.writeBlock(w.filter.Finish(nil), block.NoCompressionIndicator)
 	w.properties.FilterSize = filter.Length
@@ -42,6 +43,15 @@ func (w *Writer) FinishTable(userProperties map[string][]byte) (tableBytes uint6
 	appendHandle(appendHandle(append(footer[:0], byte(tablefs.ChecksumType)), w.writeMap(namedHandles)), index)
 	w.writeBytes(w.checksums.EncodeTableTail(append(footer, tablefs.EncodeTableFormat()...)))
 	return w.writtenBytes, w.err
+}
+
+func (w *Writer) freeBlockBuffers() {
+	blockPool.Free(w.rows.data)
+	if w.compressor != nil {
+		blockPool.Free(w.compressor.keyOutput)
+		blockPool.Free(w.compressor.output)
+	}
+	w.rows, w.compressor = dataBlock{}, nil
 }
 
 // writeIndex returns the handle of its top level.

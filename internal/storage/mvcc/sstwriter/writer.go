@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -26,6 +27,9 @@ const (
 	// indexBlockBytes is the size at which a partition of the index ends, so that it fits an allocation of 4 KiB.
 	indexBlockBytes = 4<<10 - maxRowOverheadBytes
 )
+
+// blockPool has the buffers of blocks with a large row, such as a checkpoint.
+var blockPool bufferpool.WeakPool
 
 // Writer writes one table. Its first error is permanent.
 type Writer struct {
@@ -96,6 +100,9 @@ func (w *Writer) appendRow(kind pebble.InternalKeyKind, key, value []byte) error
 	hasSamePrefix := sharedBytes == prefixBytes && prefixBytes == w.lastPrefixBytes
 	if !hasSamePrefix {
 		w.filter.AddKey(key[:prefixBytes])
+	}
+	if len(value) > DataBlockBytes {
+		w.rows.data = blockPool.Grow(w.rows.data, len(key)+len(value)+maxRowOverheadBytes)
 	}
 	w.rows.appendRow(kind, key, value, sharedBytes, hasSamePrefix && kind == pebble.InternalKeyKindSet && w.lastKind == kind)
 	w.lastKey, w.lastPrefixBytes, w.lastKind = append(w.lastKey[:0], key...), prefixBytes, kind

@@ -4,9 +4,18 @@ import (
 	"bufio"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 )
+
+// BufferPool has the buffers with which whole tables are checked.
+var BufferPool bufferpool.WeakPool
+
+// pieceBuffers has the writers of closed files.
+var pieceBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, PieceBytes) }}
 
 // pacedFile is a new table, which goes to the disk in small pieces. A sync of the Raft
 // log waits for whatever is queued on the same disk, so a table that is written at once
@@ -21,14 +30,23 @@ func NewPacedFile(file vfs.File, waitForWrite func(byteCount int)) vfs.File {
 	if file.Fd() == vfs.InvalidFd {
 		return file
 	}
-	return &pacedFile{File: file, writer: bufio.NewWriterSize(&pieceWriter{file: file, waitForWrite: waitForWrite}, PieceBytes)}
+	writer := pieceBuffers.Get().(*bufio.Writer)
+	writer.Reset(&pieceWriter{file: file, waitForWrite: waitForWrite})
+	return &pacedFile{File: file, writer: writer}
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
 
 func (f *pacedFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
 
-func (f *pacedFile) Close() error { return errors.Join(f.writer.Flush(), f.File.Close()) }
+// Close may be called once.
+func (f *pacedFile) Close() error {
+	err := errors.Join(f.writer.Flush(), f.File.Close())
+	f.writer.Reset(nil)
+	pieceBuffers.Put(f.writer)
+	f.writer = nil
+	return err
+}
 
 // pieceWriter starts the write-back of each piece.
 type pieceWriter struct {

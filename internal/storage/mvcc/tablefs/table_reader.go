@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -52,11 +51,12 @@ func validateBlocks(reader *sstable.Reader, table io.ReaderAt) error {
 		handles = append(handles, filter.Handle)
 	}
 	var buffer []byte
+	defer func() { BufferPool.Free(buffer) }()
 	for _, handle := range append(handles, layout.ValueBlock...) {
 		if handle.Length == 0 {
 			continue
 		}
-		buffer = slices.Grow(buffer[:0], int(handle.Length)+block.TrailerLen)[:handle.Length+block.TrailerLen]
+		buffer = BufferPool.Grow(buffer[:0], int(handle.Length)+block.TrailerLen)[:handle.Length+block.TrailerLen]
 		if byteCount, err := table.ReadAt(buffer, int64(handle.Offset)); byteCount < len(buffer) {
 			return err
 		}

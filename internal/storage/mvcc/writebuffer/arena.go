@@ -34,6 +34,8 @@ type arena struct {
 	// pool may be nil. pooledChunks are those that it can take back.
 	pool         *Pool
 	pooledChunks [][]byte
+	// largeRows are the rows that are chunks of their own.
+	largeRows [][]byte
 	// abbreviator is that of all sort entries of the arena.
 	abbreviator
 }
@@ -47,6 +49,7 @@ func newArena(pool *Pool, keys abbreviator) *arena {
 // AppendRow copies a small row and takes ownership of a large one.
 func (a *arena) appendRow(r rowcodec.Row) rowAddress {
 	if len(r) >= LargeRowBytes {
+		a.largeRows = append(a.largeRows, r)
 		address := a.appendChunk(r)
 		a.nextAddress = a.appendChunk(a.free)
 		return address

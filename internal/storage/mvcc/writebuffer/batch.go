@@ -1,9 +1,15 @@
 package writebuffer
 
-import "github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
 
 // maxRetainedBatchBytes limits the memory that an empty batch keeps for reuse.
 const maxRetainedBatchBytes = 2 << 20
+
+// largeRowPool has the rows of at least LargeRowBytes, such as checkpoints, of recycled buffers.
+var largeRowPool bufferpool.WeakPool
 
 // batchOperation writes row or, if that is nil, clears spans.
 type batchOperation struct {
@@ -28,7 +34,7 @@ func (b *Batch) GetSmallRowBytes() int { return len(b.smallRows) }
 func (b *Batch) PutRow(key, value []byte) rowcodec.Row {
 	rowBytes := rowcodec.RowHeaderBytes + len(key) + len(value)
 	if rowBytes >= LargeRowBytes {
-		return b.appendEncodedRow(rowcodec.AppendRow(make([]byte, 0, rowcodec.RowHeaderBytes+len(key)), key, value))
+		return b.appendEncodedRow(rowcodec.AppendRow(largeRowPool.Grow(nil, rowBytes), key, value))
 	}
 	if rowBytes > cap(b.smallRows)-len(b.smallRows) {
 		b.smallRows = make([]byte, 0, min(2*cap(b.smallRows)+rowBytes, maxRetainedBatchBytes))

@@ -124,6 +124,9 @@ func (p *Pool) recycleBuffer(b *Buffer) {
 	for _, chunk := range b.rows.pooledChunks {
 		p.putBlock(chunk)
 	}
+	for _, row := range b.rows.largeRows {
+		largeRowPool.Free(row)
+	}
 	for _, run := range slices.Concat(b.runs, b.retired) {
 		p.putEntries(run)
 	}
