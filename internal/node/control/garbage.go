@@ -16,6 +16,9 @@ const (
 	maxCollectionPeriod = 15 * time.Minute
 )
 
+// roundsPerRetirement bounds the time for which the log's files keep a value. It is 6 hours at maxCollectionPeriod.
+const roundsPerRetirement = 24
+
 // Collector runs the rounds of garbage collection. Each node collects its own
 // store. A round first refreshes the directory, which may have a new history hold.
 type Collector struct {
@@ -24,7 +27,8 @@ type Collector struct {
 	cache        *DirectoryCache
 	isRunning    bool
 	// periodNumber is the period of cluster time in which the last round began.
-	periodNumber uint64
+	periodNumber       uint64
+	finishedRoundCount int
 }
 
 // NewCollector returns a Collector whose rounds each wait for a checkpoint.
@@ -86,7 +90,15 @@ func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
 
 // finishCollection leaves the garbage to the store's merges.
 func (c *Collector) finishCollection(collection *mvcc.Collection, owners []mvcc.CompleteSpans) {
-	c.loop.RunDiskTask(func() error { return collection.PublishSpans(owners) }, func() {
+	c.finishedRoundCount++
+	// The node's ID keeps the replicas of a group from writing new segments at the same time.
+	isRetirementDue := (c.finishedRoundCount+int(c.loop.NodeID))%roundsPerRetirement == 0
+	c.loop.RunDiskTask(func() error {
+		if isRetirementDue {
+			c.checkpointer.config.Log.RetireSegments()
+		}
+		return collection.PublishSpans(owners)
+	}, func() {
 		c.isRunning = false
 		c.loop.Metrics.Count(metrics.CollectionFinished)
 	})

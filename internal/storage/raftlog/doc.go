@@ -28,7 +28,7 @@
 // its original with ErrIncompleteCopy (end_marker.go). GetContinuity reports whether
 // the log provably lacks nothing (continuity.go).
 //
-// Append, GetEndPosition and Truncate may be called from any goroutine. The
+// Append, GetEndPosition, RetireSegments and Truncate may be called from any goroutine. The
 // other methods may be called by one goroutine at a time. The package starts
 // goroutines only through Options.RunInBackground.
 package raftlog

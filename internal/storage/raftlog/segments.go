@@ -30,6 +30,8 @@ type segment struct {
 	sizeBytes int64    // of the file
 	start     Position // of the first batch; meaningless in a spare
 	end       Position // of the last durable record; zero if there is none
+	// isRetired is set by RetireSegments.
+	isRetired bool
 }
 
 // segmentSet owns the list of segments and the manifest that stores it.
@@ -75,7 +77,8 @@ func (s *segmentSet) reserveSpace(start Position, batchBytes int) reservation {
 	defer s.mutex.Unlock()
 	active := s.list[s.activeIndex]
 	r := reservation{target: active, offset: int64(start - active.start)}
-	if r.offset+int64(batchBytes) > active.sizeBytes && s.countSpares() > 0 {
+	// Recovery ends at an empty segment, so a retired one takes at least one batch.
+	if (r.offset+int64(batchBytes) > active.sizeBytes || (active.isRetired && r.offset > 0)) && s.countSpares() > 0 {
 		s.activeIndex++
 		r = reservation{target: s.list[s.activeIndex], openedFile: s.spareFile}
 		r.target.start, s.spareFile, s.openScheduled = start, nil, false
@@ -249,7 +252,7 @@ func (s *segmentSet) selectReleased(before Position, spareCount int) (recycled [
 		if released.end > before || s.list[index+1].end == 0 {
 			break
 		}
-		if released.sizeBytes == s.segmentBytes && s.countSpares()+len(recycled) < spareCount {
+		if released.sizeBytes == s.segmentBytes && !released.isRetired && s.countSpares()+len(recycled) < spareCount {
 			recycled = append(recycled, &segment{number: released.number, fileID: released.fileID, sizeBytes: released.sizeBytes})
 		} else {
 			obsolete = append(obsolete, released.number)
