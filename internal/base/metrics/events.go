@@ -150,6 +150,7 @@ var (
 	SpanRowDeleted      = defineEvent("span_row_deleted")
 	ExpiryPageRead      = defineEvent("expiry_page_read")
 	DeletionSkippedLock = defineEvent("deletion_skipped_lock")
+	DeletedSpanSkipped  = defineEvent("deleted_span_skipped")
 	DeletionPostponed   = defineEvent("deletion_postponed")
 )
 

@@ -48,6 +48,7 @@ var minPathCounts = map[string]uint64{
 	"event.row_expired":                       5,
 	"event.span_row_deleted":                  3,
 	"event.deletion_skipped_lock":             3,
+	"event.deleted_span_skipped":              10,
 	"event.election_started":                  100,
 	"event.garbage_collection_finished":       100,
 	"event.handover_accepted":                 20,

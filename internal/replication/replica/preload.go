@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
 )
 
@@ -16,12 +17,12 @@ const maxUnrefusedPreloadCount = 8
 
 // startPreload reports whether the request first reads the disk in the background.
 // It is then handled as if the network had delayed it, so the protocol is unaffected.
-func (h *Host) startPreload(envelope *wire.Envelope) bool {
+func (h *Host) startPreload(envelope *wire.Envelope, state *groupstate.State) bool {
 	if !h.session.NeedsPreloads() || h.isPreloaded {
 		return false
 	}
 	var planned mvcc.Preload
-	if h.planReads(&planned, envelope.Body); planned.IsEmpty() {
+	if h.planReads(&planned, envelope.Body, state); planned.IsEmpty() {
 		return false
 	}
 	h.context.Metrics.Count(metrics.RequestPreloaded)
@@ -49,7 +50,7 @@ func (h *Host) startPreload(envelope *wire.Envelope) bool {
 	return true
 }
 
-func (h *Host) planReads(preload *mvcc.Preload, request wire.Message) {
+func (h *Host) planReads(preload *mvcc.Preload, request wire.Message, state *groupstate.State) {
 	switch request := request.(type) {
 	case *wire.PrepareBatch:
 		for index := range request.Items {
@@ -66,9 +67,13 @@ func (h *Host) planReads(preload *mvcc.Preload, request wire.Message) {
 	case *wire.Validate:
 		h.planValidation(preload, request.Spans, request.From)
 	case *wire.Scan:
+		span, hasKeys := state.SkipDeletedKeys(request.Span, request.Timestamp, request.Reverse)
+		if !hasKeys {
+			return
+		}
 		h.session.PlanRead(preload, func(session *mvcc.Session) {
 			rowCount, byteCount := 0, 0
-			session.Scan(request.Span, request.Timestamp, request.Reverse, func(key []byte, version kv.Version) bool {
+			session.Scan(span, request.Timestamp, request.Reverse, func(key []byte, version kv.Version) bool {
 				row := wire.Row{Key: key, Version: version}
 				rowCount, byteCount = rowCount+1, byteCount+row.CountBytes()
 				return !request.IsLimitReached(rowCount, byteCount)

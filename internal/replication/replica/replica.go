@@ -171,7 +171,7 @@ func (r *Replica) tick() bool {
 
 func (r *Replica) handleRequest(envelope *wire.Envelope) {
 	if r.isServing() {
-		if r.host.startPreload(envelope) {
+		if r.host.startPreload(envelope, r.state) {
 			return
 		}
 		r.leaseholder.Handle(envelope)

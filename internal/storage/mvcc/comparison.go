@@ -247,6 +247,7 @@ func (s *Store) NewRepair(rows []StoredRow, comparedHorizons Horizons) *Repair {
 // Run commits the rows, and blocks while flushes are behind. After ErrSpansCleared
 // or ErrHorizonsChanged it has added a prefix of them, and the page must be compared again.
 func (r *Repair) Run() error {
+	defer r.writer.store.repairCount.Add(1)
 	for _, row := range r.rows {
 		r.writer.PutRow(row.Key, row.Value)
 		if err := r.writer.commitIfFull(); err != nil {
@@ -255,3 +256,6 @@ func (r *Repair) Run() error {
 	}
 	return r.writer.commitOperations()
 }
+
+// CountRepairs rises after each Repair, whose rows reach the store without a Session.
+func (s *Session) CountRepairs() uint64 { return s.store.repairCount.Load() }

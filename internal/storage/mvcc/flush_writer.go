@@ -192,7 +192,8 @@ func (w *flushWriter) indexFirstRows(rows []rowcodec.Row, garbage *garbageSummar
 		if isNewKey && r.IsInsertion() && w.GetHorizons().Deletion == 0 {
 			continue
 		}
-		isNewest := !r.IsInsertion() && (isNewKey || w.isAboveFlushedRows(r))
+		// A deleted key is seldom read either, so it takes no free slot.
+		isNewest := !r.IsInsertion() && len(r.GetValue()) > 0 && (isNewKey || w.isAboveFlushedRows(r))
 		updates = append(updates, cacheUpdate{rowcodec.HashPrefix(key), r, isNewest})
 	}
 	w.versionCache.updateRows(updates)

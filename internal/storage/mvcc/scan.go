@@ -24,6 +24,8 @@ type Piece struct {
 	LastKey []byte
 	// HasNewerVersion is set if a key that a scan visited has a version or a deletion above its timestamp.
 	HasNewerVersion bool
+	// NewestDeletion is the highest timestamp of the deletions that a scan has passed.
+	NewestDeletion hlc.Timestamp
 }
 
 // MakeUnlimitedPiece returns a Piece that never ends a call.
@@ -110,6 +112,8 @@ type versionScan struct {
 	keyBuffer []byte
 	// newerKey is the key whose versions above at a forward scan is passing.
 	newerKey []byte
+	// currentKey is the key that a reverse scan is reading.
+	currentKey []byte
 }
 
 func scanVersions(iterator *mergedIterator, piece *Piece, at hlc.Timestamp, reverse bool, visit func([]byte, kv.Version) bool) error {
@@ -118,6 +122,16 @@ func scanVersions(iterator *mergedIterator, piece *Piece, at hlc.Timestamp, reve
 		return scan.scanReverse()
 	}
 	return scan.scanForward()
+}
+
+// visitVersion takes the visible version of key, and reports whether the scan continues.
+func (s *versionScan) visitVersion(key []byte, version kv.Version) bool {
+	if !version.Exists {
+		s.piece.NewestDeletion = max(s.piece.NewestDeletion, version.Timestamp)
+	} else if !s.visit(copyBytes(key), version) {
+		return false
+	}
+	return s.piece.countKey(key)
 }
 
 func (s *versionScan) scanForward() error {
@@ -142,7 +156,7 @@ func (s *versionScan) scanForward() error {
 			continue
 		}
 		version, err := readVersion(s.iterator)
-		if err != nil || (version.Exists && !s.visit(copyBytes(row.Key), version)) || !s.piece.countKey(row.Key) {
+		if err != nil || !s.visitVersion(row.Key, version) {
 			return err
 		}
 		valid, stepCount = s.iterator.NextPrefix(), 0
@@ -172,12 +186,13 @@ func (s *versionScan) scanReverse() error {
 		if err != nil {
 			return err
 		}
-		key := copyBytes(row.Key)
+		key := append(s.currentKey[:0], row.Key...)
+		s.currentKey = key
 		version, err := s.readKeyInReverse(key)
 		if err != nil {
 			return err
 		}
-		if (version.Exists && !s.visit(key, version)) || !s.piece.countKey(key) {
+		if !s.visitVersion(key, version) {
 			break
 		}
 	}

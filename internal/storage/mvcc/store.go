@@ -62,6 +62,8 @@ type Store struct {
 	newestFlushed atomic.Uint64
 	// clearCount counts the calls of ClearSpans and InterruptCollection.
 	clearCount atomic.Uint64
+	// repairCount counts the calls of Repair.Run that have ended.
+	repairCount atomic.Uint64
 
 	// maxFlushedBytes is the value of counters.flushedBytes that would fill the disk, or zero before ReportFreeBytes.
 	maxFlushedBytes atomic.Uint64

@@ -26,6 +26,7 @@ func (r ChangeRecording) IsEnabled() bool { return r.Start != 0 }
 
 // storeVersion and storeDeletion are the only functions that write versions. isInsertion is as in mvcc.Session.Insert.
 func (s *State) storeVersion(key []byte, version kv.Version, isInsertion bool) {
+	s.deleted.observeWrite(key)
 	if isInsertion {
 		s.session.Insert(key, version)
 	} else {
@@ -38,6 +39,7 @@ func (s *State) storeVersion(key []byte, version kv.Version, isInsertion bool) {
 
 // storeDeletion is storeVersion for a deletion with a cause, which only its change row records.
 func (s *State) storeDeletion(key []byte, timestamp hlc.Timestamp, cause kv.DeletionCause) {
+	s.deleted.observeWrite(key)
 	s.session.Put(key, kv.Version{Timestamp: timestamp})
 	if s.ownership.Recording.IsEnabled() {
 		s.session.PutDeletionChange(key, timestamp, cause)

@@ -89,7 +89,7 @@ func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse 
 		}
 		return isOverridden
 	}
-	s.session.ScanPiece(piece, span, at, reverse, func(key []byte, version kv.Version) bool {
+	s.scanStore(piece, span, at, reverse, func(key []byte, version kv.Version) bool {
 		if !visitOverrides(key) && more {
 			more = visit(key, version)
 		}
@@ -110,7 +110,12 @@ func (s *State) FindChangedKey(piece *mvcc.Piece, spans []kv.Span, after hlc.Tim
 				return bytes.Clone(k.key), nil
 			}
 		}
-		if key, found := s.session.FindNewerKey(piece, spans[0], after); found {
+		unknown, hasKeys := s.SkipDeletedKeys(spans[0], after, false)
+		if !hasKeys {
+			piece.RemainingKeyCount--
+			continue
+		}
+		if key, found := s.session.FindNewerKey(piece, unknown, after); found {
 			return key, nil
 		} else if piece.LastKey != nil {
 			_, spans[0] = spans[0].SplitAfter(piece.LastKey, false)

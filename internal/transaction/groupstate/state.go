@@ -67,6 +67,7 @@ type State struct {
 	// sumBudget is the number of sums that the current entry may store, and storedSumCount how many it has.
 	sumBudget, storedSumCount int
 	largeCommits
+	deleted deletedSpans
 	// missingRows is set while the store may lack rows of applied entries.
 	missingRows *missingRows
 

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/node/verification"
 )
 
 func TestExpiryOfADeletionCausesNoConflict(t *testing.T) {
@@ -51,4 +53,20 @@ func TestScanOverMoreDeletedRowsThanOneTimeoutAllowsContinuesInPages(t *testing.
 			requireEqual(s, "rows", formatRows(rows), "bob/=a bob/5=b bob/z=c")
 		})
 	}
+}
+
+func TestScanFindsARepairedRowAmongDeletedKeysThatItHasSkipped(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{PieceKeyCount: 1})
+	s.commitBatch(makeDelete("bob/1"), makePut("bob/2", "row"), makeDelete("bob/3"))
+	s.waitUntilConverged()
+	incomplete, request := s.awaitLeaseholder(bob).Host, &parakvv1.ScanRequest{Span: makePrefixSpan(bob)}
+	incomplete.ClearRows(kv.MakePointSpan([]byte("bob/2")))
+	for range 2 {
+		requireEqual(s, "row_count before the repair", len(s.submitScan(request).awaitPage().Rows), 0)
+	}
+	s.requireEvent("deleted_span_skipped")
+
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 1, 0)
+	s.transferLease(bob, incomplete)
+	requireEqual(s, "rows", formatRows(s.submitScan(request).awaitPage().Rows), "bob/2=row")
 }
