@@ -23,14 +23,16 @@ const (
 )
 
 // ReportDialRefused suspects node until it responds to a heartbeat. If node leads a group, it also ends the promise
-// to it after withdrawalDelay, unless a heartbeat renews that first. The caller must then call Tick.
+// to it within withdrawalDelay, unless a heartbeat renews that first. The caller must then call Tick.
 func (t *Tracker) ReportDialRefused(node kv.NodeID, now time.Duration) {
 	t.ReportConnectionLost(node, now)
 	p := t.getOrCreatePeer(node)
 	if !p.hasRefusedDial.Swap(true) {
 		t.config.OnChange()
 	}
-	withdrawAt := now + withdrawalDelay
+	// If the peer has missed two heartbeats, the other leases are that far ahead already, and one step suffices.
+	// That is usual, because the kernel frees a process's memory before it closes its sockets.
+	withdrawAt := max(now, min(now+withdrawalDelay, p.heartbeatAt+overdueTimeout))
 	if p.promisedEpoch.Load() == 0 || !p.isLeader || p.promiseExpiry <= withdrawAt || t.wallLead > maxWallLead {
 		return
 	}

@@ -26,6 +26,8 @@ func TestRefusedDialEndsThePromiseAboveItsCeilingAndKeepsOtherLeases(t *testing.
 	for offset := time.Duration(0); offset < ceilingStep; offset += 7 * stepDuration {
 		c, leader, first, second := startClusterWithLeader(t)
 		c.runFor(offset)
+		leader.setIsolated(true)
+		c.runFor(offset % (3 * heartbeatInterval))
 		ceiling := leader.GetSupport(first.id).Ceiling
 		c.refuseDials(leader)
 		requireEqual(t, "is_refusing", first.IsRefusing(leader.id), true)
@@ -50,6 +52,15 @@ func TestRefusedDialShortensOnlyThePromiseToALeader(t *testing.T) {
 	c.refuseDials(leader)
 	c.runFor(withdrawalDelay)
 	requireEqual(t, "epoch_of_leader", first.GetPromisedEpoch(leader.id), 0)
+}
+
+func TestRefusedDialEndsThePromiseOfAnOverdueLeaderAtOnce(t *testing.T) {
+	c, leader, first, _ := startClusterWithLeader(t)
+	leader.setIsolated(true)
+	c.runFor(overdueTimeout)
+	c.refuseDials(leader)
+	c.runStep()
+	requireEqual(t, "epoch", first.GetPromisedEpoch(leader.id), 0)
 }
 
 func TestHeartbeatAfterAFalseRefusalKeepsTheEpoch(t *testing.T) {
