@@ -179,6 +179,22 @@ func Fixed[T ~uint64](c *Codec, field *T) {
 	}
 }
 
+// Block returns the next byteCount bytes, for the caller to fill or to read. That is faster than a
+// call for each of many fields. After a decoding error it returns zeros.
+func (c *Codec) Block(byteCount int) (block []byte) {
+	switch {
+	case !c.decoding:
+		c.buffer = slices.Grow(c.buffer, byteCount)[:len(c.buffer)+byteCount]
+		return c.buffer[len(c.buffer)-byteCount:]
+	case len(c.buffer) < byteCount:
+		c.Fail("block_bytes=%d exceeds remaining_bytes=%d", byteCount, len(c.buffer))
+		return make([]byte, byteCount)
+	default:
+		block, c.buffer = c.buffer[:byteCount], c.buffer[byteCount:]
+		return block
+	}
+}
+
 // Bool codes a boolean.
 func (c *Codec) Bool(field *bool) {
 	switch {

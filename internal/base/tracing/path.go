@@ -1,9 +1,16 @@
 package tracing
 
-import "github.com/lemonfield-pay/parakv/internal/base/codec"
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+)
 
 // A Path has only these stages, which keeps an acknowledgement small.
 const firstPathStage, lastPathStage = CoordinatorWork, ResultPacing
+
+const pathStageCount = int(lastPathStage - firstPathStage + 1)
 
 // Path has the stages of one Prepare, from the coordinator's batch that sent it to its acknowledgement.
 type Path struct {
@@ -11,7 +18,7 @@ type Path struct {
 	startedAt Instant
 	// cursor is on the clock of the node that holds the Path. In a message, that is the sender.
 	cursor       Instant
-	microseconds [lastPathStage - firstPathStage + 1]uint32
+	microseconds [pathStageCount]uint32
 }
 
 // StartPath returns the Path of a Prepare that a leader has received.
@@ -53,12 +60,38 @@ func (p *Path) AddReplication(timing AppendTiming, response Delivery) {
 	p.Advance(LeaderQueue, response.HandledAt)
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. A stage takes two bytes, because varints of unpredictable lengths
+// were most of the cost of tracing. The upper halves follow only if some stage exceeds 65 ms.
 func (p *Path) Code(c *codec.Codec) {
-	codec.Uint(c, &p.startedAt)
-	codec.Uint(c, &p.cursor)
+	const instantsBytes = 8
+	block := (*[instantsBytes + 2*pathStageCount]byte)(c.Block(instantsBytes + 2*pathStageCount))
+	var allBits uint32
+	if c.IsDecoding() {
+		p.startedAt, p.cursor = Instant(binary.LittleEndian.Uint32(block[:])), Instant(binary.LittleEndian.Uint32(block[4:]))
+		for index := range p.microseconds {
+			p.microseconds[index] = uint32(binary.LittleEndian.Uint16(block[instantsBytes+2*index:]))
+		}
+	} else {
+		binary.LittleEndian.PutUint64(block[:], uint64(p.cursor)<<32|uint64(p.startedAt))
+		for index, microseconds := range &p.microseconds {
+			binary.LittleEndian.PutUint16(block[instantsBytes+2*index:], uint16(microseconds))
+			allBits |= microseconds
+		}
+	}
+	hasUpperHalves := allBits > math.MaxUint16
+	c.Bool(&hasUpperHalves)
+	if hasUpperHalves {
+		p.codeUpperHalves(c)
+	}
+}
+
+func (p *Path) codeUpperHalves(c *codec.Codec) {
 	for index := range p.microseconds {
-		codec.Uint(c, &p.microseconds[index])
+		upperHalf := uint16(p.microseconds[index] >> 16)
+		codec.Uint(c, &upperHalf)
+		if c.IsDecoding() {
+			p.microseconds[index] |= uint32(upperHalf) << 16
+		}
 	}
 }
 
