@@ -116,6 +116,14 @@ func (s *ambiguousSet) findWriters(keys [][]byte, spans []Span) map[*ambiguousCo
 	return writers
 }
 
+// settleAmbiguousConditions is settleAmbiguous for the conditions in operations. It allocates nothing in the usual case.
+func (db *DB) settleAmbiguousConditions(ctx context.Context, operations []Operation) error {
+	if db.ambiguous.count.Load() == 0 {
+		return nil
+	}
+	return db.settleAmbiguous(ctx, listCheckedKeys(operations), nil)
+}
+
 // settleAmbiguous forces the outcome of every ambiguous transaction that a read
 // of keys and spans could see. The read is then final whatever the nodes' clocks show.
 func (db *DB) settleAmbiguous(ctx context.Context, keys [][]byte, spans []Span) error {

@@ -19,7 +19,7 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 	}
 	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
-	if err := db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
+	if err := db.settleAmbiguousConditions(ctx, operations); err != nil {
 		return CommitResult{}, err
 	}
 	var result CommitResult

@@ -107,7 +107,7 @@ func (t *Transaction) Apply(ctx context.Context, operations ...Operation) error 
 		}
 		buffer := convertOperations(operations)
 		defer buffer.release()
-		if err := t.db.settleAmbiguous(ctx, listCheckedKeys(operations), nil); err != nil {
+		if err := t.db.settleAmbiguousConditions(ctx, operations); err != nil {
 			return err
 		}
 		t.writtenKeys = appendWrittenKeys(t.writtenKeys, operations)
