@@ -23,7 +23,9 @@ const (
 	// allocates on use.
 	memtableBytes = 256 << 20
 	cacheBytes    = 1 << 20
-	outcomePeriod = 100 * time.Millisecond
+	// largeStoreBytes lets most runs reach the store's middle tiers.
+	largeStoreBytes = 4 << 10
+	outcomePeriod   = 100 * time.Millisecond
 )
 
 var wallClockEpoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -103,7 +105,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 	c := p.cluster
 	p.store, err = mvcc.Open(mvcc.Options{
 		Directory: storeDirectory, FS: p.wrapStoreFS(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes, OutcomePeriod: outcomePeriod,
-		ForcesPreloads: c.config.ForcesPreloads, MergesSynchronously: true, MaxClusterVersion: p.host.getSupportedVersions().Max,
+		ForcesPreloads: c.config.ForcesPreloads, MergesSynchronously: true, LargeStoreBytes: largeStoreBytes, MaxClusterVersion: p.host.getSupportedVersions().Max,
 	})
 	if err != nil {
 		return err

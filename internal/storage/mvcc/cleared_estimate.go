@@ -7,11 +7,10 @@ type clearedSpan struct{ fileName, lower, upper string }
 
 // estimateClearedBytes returns the bytes that range deletions hide in each interval of layout. A merge
 // removes a part of a deletion with the rows below it, so the estimate is the size of the rest's keys.
-// It requires the summaries of layout.
-func (s *Store) estimateClearedBytes(layout *tableLayout) ([]float64, error) {
+func (s *Store) estimateClearedBytes(layout *tableLayout, summaries tableSummaries) ([]float64, error) {
 	intervalBytes, spanBytes := make([]float64, len(layout.intervals)), map[clearedSpan]uint64{}
 	for _, table := range layout.tables {
-		summary := s.merger.summaries[table.fileName]
+		summary := summaries[table.fileName]
 		for _, deletion := range summary.rangeDeletions {
 			keys := deletion.Intersect(layout.getTableBounds(table))
 			if keys.IsEmpty() {
@@ -39,8 +38,8 @@ func (s *Store) estimateClearedBytes(layout *tableLayout) ([]float64, error) {
 func (l *tableLayout) distributeBytes(intervalBytes []float64, keys rowcodec.Bounds, byteCount float64) {
 	start, end := l.findIntervals(keys)
 	storedBytes := 0.0
-	for _, interval := range l.intervals[start:end] {
-		storedBytes += interval.countBytes()
+	for index := start; index < end; index++ {
+		storedBytes += l.intervals[index].countBytes()
 	}
 	for index := start; index < end && storedBytes > 0; index++ {
 		intervalBytes[index] += byteCount * l.intervals[index].countBytes() / storedBytes

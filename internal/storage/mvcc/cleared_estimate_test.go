@@ -18,7 +18,7 @@ func TestEstimateOfClearedSpansSurvivesTheirMerges(t *testing.T) {
 			newScaledLedger(1000).writeTransfers(session, 10_000, false)
 			requireNoError(t, store.Flush())
 			mergeIntoLowerTier(t, store, upperTier)
-			getVersionBytes := func() float64 { return store.getLayout().partitions[lowerPartition].byteCount }
+			getVersionBytes := func() float64 { return store.getLayout().sections[lowerSection].byteCount }
 			liveBytes := getVersionBytes() / 2
 			session.ClearSpans(spans)
 			session.Commit()

@@ -54,6 +54,9 @@ func (c *Collection) PublishSpans(owners []CompleteSpans) error {
 	if err := c.store.commitHorizons(c.plan.horizons); err != nil {
 		return err
 	}
+	if err := c.store.updatePartitions(c.plan.limits); err != nil {
+		return c.store.latch.RecordError(err)
+	}
 	c.store.collectionPlan.Store(&c.plan)
 	c.store.requestMerges()
 	return c.store.latch.GetError()
@@ -126,8 +129,11 @@ func (s *Store) findExpiredBounds(layout *tableLayout) rowcodec.Bounds {
 }
 
 func (s *Store) removeExpiredRows(expired rowcodec.Bounds) error {
-	s.ingestion.lock()
-	defer s.ingestion.unlock()
+	lock := s.ingestionLocks.selectLock(lowerTier, expired)
+	lock.lock()
+	defer lock.unlock()
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
 	tables, err := s.appendHorizonsTable(nil)
 	if err != nil {
 		return err

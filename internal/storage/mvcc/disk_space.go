@@ -100,7 +100,7 @@ func (s *Store) fitTablesToDisk() {
 
 // lacksSpaceForPass reports that merges which only lower the depth of a tier could use half of a nearly full disk.
 func (s *Store) lacksSpaceForPass(l *tableLayout, index int) bool {
-	measured := l.partitions[index]
-	return s.isSpaceUrgent.Load() && (index == upperPartition || index == lowerPartition) && s.getPartitionBacklog(l, index) == 0 &&
+	measured := l.sections[index]
+	return s.isSpaceUrgent.Load() && isVersionSection(index) && s.getSectionBacklog(l, index) == 0 &&
 		s.readFreeBytes()/2 < min(uint64(measured.byteCount), uint64(measured.depth*s.tableBytes))
 }

@@ -34,7 +34,7 @@ func TestMergeWritesAFractionOfTheFreeSpace(t *testing.T) {
 	}
 	session.Commit()
 	requireNoError(t, store.Flush())
-	_, err := store.mergePartition(store.getLayout(), upperPartition)
+	_, err := store.mergeSection(store.getLayout(), upperSection)
 	requireNoError(t, err)
 	if mergedBytes := store.GetStatistics().CompactedBytes; mergedBytes == 0 || mergedBytes > freeBytes/4 {
 		t.Fatalf("merged_bytes=%d with free_bytes=%d", mergedBytes, freeBytes)

@@ -68,8 +68,17 @@ func (s *Store) ingestFlush(buffer *writebuffer.Buffer, tables []stagedTable) er
 	for s.latch.GetError() == nil && !s.background.isStopped() && s.getMergeBacklog() >= 1 && !s.lacksSpaceForRowMerges() && !s.merger.isOutOfSpace.Load() {
 		time.Sleep(mergePollInterval)
 	}
-	s.ingestion.lockForFlush(buffer.GetView())
-	defer s.ingestion.unlock()
+	for _, lock := range s.ingestionLocks.listFlushLocks(buffer) {
+		lock.lockForFlush(buffer.GetView())
+		defer lock.unlock()
+	}
+	deletions, err := s.writeMiddleTierDeletions(buffer)
+	if err != nil {
+		return err
+	}
+	tables = append(tables, deletions...)
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
 	s.counters.flushedBytes.Add(sumFileBytes(tables))
 	return s.ingestTables(tables, rowcodec.Bounds{})
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -90,6 +91,22 @@ func (w *flushWriter) writeRowTables() error {
 	return w.writeTable(lowerTier, w.rows.SelectRows(rowcodec.AllOutcomes), nil)
 }
 
+// writeMiddleTierDeletions hides the cleared spans of a sealed buffer in the middle tiers that have them.
+// It requires the locks of all tiers, because a merge could otherwise move rows into another one.
+func (s *Store) writeMiddleTierDeletions(buffer *writebuffer.Buffer) ([]stagedTable, error) {
+	if !buffer.HasClearedSpans() {
+		return nil, nil
+	}
+	w, layout := &flushWriter{Store: s, rows: buffer.SortAllRows()}, s.getLayout()
+	for target := firstMiddleTier; target < lowerTier; target++ {
+		cleared := slices.DeleteFunc(w.rows.ListClearedSpans(rowcodec.AllVersions), func(keys rowcodec.Bounds) bool { return !layout.hasTables(target, keys) })
+		if err := w.writeTable(target, w.rows.SelectNoRows(), cleared); err != nil {
+			return nil, err
+		}
+	}
+	return w.tables, nil
+}
+
 func (s *Store) loadNewestFlushed() error {
 	stored, found, err := s.getValue(newestFlushedKey)
 	if found && err == nil {
@@ -119,7 +136,7 @@ func (w *flushWriter) writeTable(target tier, rows writebuffer.SortedRows, clear
 func (w *flushWriter) writeRangeDeletions(writer *tableWriter, cleared []rowcodec.Bounds) error {
 	for _, keys := range cleared {
 		if writer.tier == lowerTier {
-			// A merge for garbage covers both tiers, so one table reports that of both.
+			// A merge for garbage covers all tiers, so one table reports that of all.
 			byteCount, err := w.estimateVersionBytes(keys)
 			if err != nil {
 				return err

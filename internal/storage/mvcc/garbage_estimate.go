@@ -31,7 +31,7 @@ type garbageEstimate struct {
 	denseBytes float64
 	// densestIndex is an interval of the layout, if byteCount is positive.
 	densestIndex int
-	// firstTier is lowerTier if the estimate omits the upper tier.
+	// firstTier is firstMiddleTier if the estimate omits the upper tier.
 	firstTier tier
 	// storedRowCount covers all tables.
 	storedRowCount float64
@@ -46,34 +46,19 @@ func (g garbageEstimate) getMergeRate() float64 {
 	return 0
 }
 
-// loadSummaries reads the summaries of new tables. Only a merge removes a table, so all exist.
-func (s *Store) loadSummaries(layout *tableLayout) (err error) {
-	summaries := make(map[string]tableSummary, len(layout.tables))
-	for _, table := range layout.tables {
-		summary, isKnown := s.merger.summaries[table.fileName]
-		if !isKnown {
-			if summary, err = readTableSummary(s.pebbleOptions.FS, s.options.FS.PathJoin(s.options.Directory, table.fileName)); err != nil {
-				return err
-			}
-		}
-		summaries[table.fileName], s.merger.summaries[table.fileName] = summary, summary
-	}
-	s.merger.summaries = summaries
-	return nil
-}
-
 // estimateGarbage leaves sparse garbage in a busy upper tier to its cursor. plan may be nil.
 func (s *Store) estimateGarbage(layout *tableLayout, plan *collectionPlan) (garbageEstimate, error) {
-	if err := s.loadSummaries(layout); err != nil {
-		return garbageEstimate{}, err
-	}
-	clearedBytes, err := s.estimateClearedBytes(layout)
+	summaries, err := s.loadSummaries(layout)
 	if err != nil {
 		return garbageEstimate{}, err
 	}
-	estimate := s.estimateGarbageFrom(upperTier, layout, plan, clearedBytes)
-	if estimate.denseBytes == 0 && layout.movesRows(upperPartition) && s.getMergeDebt(layout, upperPartition) > 0 {
-		estimate = s.estimateGarbageFrom(lowerTier, layout, plan, clearedBytes)
+	clearedBytes, err := s.estimateClearedBytes(layout, summaries)
+	if err != nil {
+		return garbageEstimate{}, err
+	}
+	estimate := s.estimateGarbageFrom(upperTier, layout, summaries, plan, clearedBytes)
+	if estimate.denseBytes == 0 && s.movesRows(layout, upperSection) && s.getMergeDebt(layout, upperSection) > 0 {
+		estimate = s.estimateGarbageFrom(firstMiddleTier, layout, summaries, plan, clearedBytes)
 	}
 	return estimate, nil
 }
@@ -102,16 +87,16 @@ func (g *intervalGarbage) getDueFraction() float64 {
 }
 
 // estimateGarbageFrom assumes that a table has equal parts in all its intervals.
-func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *collectionPlan, clearedBytes []float64) garbageEstimate {
+func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, summaries tableSummaries, plan *collectionPlan, clearedBytes []float64) garbageEstimate {
 	estimate := garbageEstimate{firstTier: firstTier}
 	var horizon hlc.Timestamp
 	if plan != nil {
 		horizon = plan.horizons.History
 	}
 	intervals := make([]intervalGarbage, len(layout.intervals))
-	unusedBytes := s.measureUnusedBytes(layout)
+	unusedBytes := s.measureUnusedBytes(layout, summaries)
 	for _, table := range layout.tables {
-		summary, intervalCount := s.merger.summaries[table.fileName], float64(table.end-table.start)
+		summary, intervalCount := summaries[table.fileName], float64(table.end-table.start)
 		share := min(float64(table.byteCount)/float64(summary.fileBytes), 1) / intervalCount
 		estimate.storedRowCount += share * intervalCount * float64(summary.rowCount)
 		dueRowCount, unusedShare := summary.garbage.estimateDueRowCount(horizon), unusedBytes[table.fileName]/intervalCount
@@ -124,7 +109,7 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *c
 			}
 		}
 	}
-	highestFraction, versions := 0.0, layout.partitions[lowerPartition]
+	highestFraction, versions := 0.0, layout.sections[lowerSection]
 	for index := versions.start; index < versions.end; index++ {
 		interval := intervals[index]
 		if byteCount := layout.intervals[index].countBytes(); byteCount > 0 {
@@ -142,8 +127,11 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, plan *c
 
 // measureUnusedBytes returns the excised bytes of the files that are mostly excised, if they
 // exceed maxUnusedFraction. It omits a tier with merges due, whose cursor removes such files.
-func (s *Store) measureUnusedBytes(layout *tableLayout) map[string]float64 {
-	isResting := [tierCount]bool{upperTier: s.getMergeDebt(layout, upperPartition) == 0, lowerTier: s.getMergeDebt(layout, lowerPartition) == 0}
+func (s *Store) measureUnusedBytes(layout *tableLayout, summaries tableSummaries) map[string]float64 {
+	var isResting [tierCount]bool
+	for source := range tierCount {
+		isResting[source] = s.getMergeDebt(layout, getVersionSection(source)) == 0
+	}
 	usedBytes, unusedBytes := map[string]float64{}, map[string]float64{}
 	for _, table := range layout.tables {
 		if table.isVirtual && isResting[table.tier] {
@@ -152,7 +140,7 @@ func (s *Store) measureUnusedBytes(layout *tableLayout) map[string]float64 {
 	}
 	var totalBytes uint64
 	for fileName, byteCount := range usedBytes {
-		if fileBytes := float64(s.merger.summaries[fileName].fileBytes); byteCount < fileBytes/2 {
+		if fileBytes := float64(summaries[fileName].fileBytes); byteCount < fileBytes/2 {
 			unusedBytes[fileName] = fileBytes - byteCount
 			totalBytes += uint64(fileBytes - byteCount)
 		}
@@ -166,7 +154,12 @@ func (s *Store) measureUnusedBytes(layout *tableLayout) map[string]float64 {
 // mergeGarbage merges the tiers around the densest interval.
 func (s *Store) mergeGarbage(layout *tableLayout, garbage garbageEstimate) (readBytes int, err error) {
 	keys, err := s.selectGarbageBounds(layout, garbage.densestIndex)
-	for source := garbage.firstTier; source < tierCount; source++ {
+	// Going upwards lets each tier pass the ones below it, which are empty by then.
+	var sources []tier
+	for source := lowerTier - 1; source >= garbage.firstTier; source-- {
+		sources = append(sources, source)
+	}
+	for _, source := range append(sources, lowerTier) {
 		// Ending early would leave the rest of a table, which would then be the densest.
 		for rest := keys; err == nil && !rest.IsEmpty() && s.getLayout().hasTables(source, rest); {
 			step, start := s.newMergeStep(source, lowerTier), rest.Lower
@@ -183,8 +176,8 @@ func (s *Store) mergeGarbage(layout *tableLayout, garbage garbageEstimate) (read
 // selectGarbageBounds returns about one table's keys from the interval at index on. They
 // end between two tables of the lower tier, unless that is far.
 func (s *Store) selectGarbageBounds(layout *tableLayout, index int) (keys rowcodec.Bounds, err error) {
-	keys.Lower, err = s.extendToGap(layout, partitions[lowerPartition], index, s.merger.garbageCursor)
-	end, maxEnd := index+1, layout.partitions[lowerPartition].end
+	keys.Lower, err = s.extendToGap(layout, sections[lowerSection], index, s.merger.garbageCursor)
+	end, maxEnd := index+1, layout.sections[lowerSection].end
 	estimateBytesBefore := func(end int) (byteCount uint64) {
 		if err == nil {
 			byteCount, err = s.estimateVersionBytes(rowcodec.Bounds{Lower: layout.intervals[index].lower.roundDown(), Upper: layout.intervals[end].lower.roundUp()})
@@ -198,24 +191,24 @@ func (s *Store) selectGarbageBounds(layout *tableLayout, index int) (keys rowcod
 		end = gap
 	}
 	keys.Upper = layout.intervals[end].lower.roundUp()
-	return keys, err
+	return keys.Intersect(s.findPartition(layout.intervals[index].lower.roundDown())), err
 }
 
-// inheritGarbage adds to the summary of a merge of the upper tier within keys what its
-// inputs overwrite in the lower tier, which the merge does not read.
-func (s *Store) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds, droppedCount uint64) error {
-	stored := upperTier.makeStoredBounds(keys)
-	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(stored.Lower, stored.Upper), pebble.WithApproximateSpanBytes())
-	if err != nil || !s.getLayout().hasTables(lowerTier, keys) {
-		return err
+// inheritGarbage adds to the summary of a merge within keys what its inputs
+// overwrite in the tiers below them, which the merge does not read.
+func (m *mergeStep) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds) error {
+	if m.inputs.layout.limitTarget(m.source, tierCount, keys) == tierCount {
+		return nil
 	}
-	if err := s.loadSummaries(s.getLayout()); err != nil {
+	stored := m.source.makeStoredBounds(keys)
+	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(stored.Lower, stored.Upper), pebble.WithApproximateSpanBytes())
+	if err != nil {
 		return err
 	}
 	var inherited garbageSummary
 	for _, tables := range levels {
 		for _, table := range tables {
-			if input := s.merger.summaries[formatFileName(table)]; input.garbage.rowCount > 0 {
+			if input := m.inputSummaries[formatFileName(table)]; input.garbage.rowCount > 0 {
 				// ApproximateSpanBytes is the size of the whole file, or of the data blocks within keys.
 				share := min(float64(table.ApproximateSpanBytes)/float64(input.fileBytes), 1)
 				rowCount := 1 + uint64(share*float64(input.garbage.rowCount))
@@ -225,7 +218,7 @@ func (s *Store) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds, dr
 		}
 	}
 	if inherited.rowCount > 0 {
-		rowCount := inherited.rowCount - min(summary.rowCount+droppedCount, inherited.rowCount-1)
+		rowCount := inherited.rowCount - min(summary.rowCount+m.droppedCount, inherited.rowCount-1)
 		summary.addRows(rowCount, inherited.oldest, inherited.newest)
 		summary.overwrites.addShare(inherited.overwrites, float64(rowCount)/float64(inherited.rowCount))
 	}

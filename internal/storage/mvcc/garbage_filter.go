@@ -17,10 +17,8 @@ type garbageFilter struct {
 	plan *collectionPlan
 	// retainedPrefix is nil, or a key of which nothing may be dropped.
 	retainedPrefix []byte
-	// tables and otherTier have the versions that the merge does not read.
-	tables        *tableSet
-	otherTier     tier
-	otherIterator *tierIterator
+	// otherTiers has the versions that the merge does not read.
+	otherTiers tableLookup
 
 	// newer and current are the timestamps of the previous version of the key, or zero, and of this one.
 	newer, current hlc.Timestamp
@@ -37,7 +35,7 @@ func (f *garbageFilter) startPrefix() { f.current, f.hasLimit, f.garbageCount = 
 func (f *garbageFilter) isGarbage(key, value []byte) (isGarbage bool, err error) {
 	f.newer, f.current = f.current, rowcodec.GetVersionTimestamp(key)
 	if isGarbage = f.newer != 0 && f.isWithinLimit(key, f.newer); !isGarbage && len(value) == 0 && f.isWithinLimit(key, f.current) {
-		// The deletion hides the older versions of the other tier until they are gone.
+		// The deletion hides the older versions of the other tiers until they are gone.
 		var hidesVersion bool
 		hidesVersion, err = f.hasOtherVersion(key)
 		isGarbage = err == nil && !hidesVersion
@@ -63,14 +61,10 @@ func (f *garbageFilter) isWithinLimit(key []byte, timestamp hlc.Timestamp) bool 
 	return timestamp <= f.limit
 }
 
-// hasOtherVersion reports whether the other tier has the version key, or an older one.
+// hasOtherVersion reports whether another tier has the version key, or an older one.
 func (f *garbageFilter) hasOtherVersion(key []byte) (isFound bool, err error) {
-	if f.otherIterator == nil {
-		if f.otherIterator, err = f.tables.newPointIterator(f.otherTier); err != nil {
-			return false, err
-		}
-	}
-	return f.otherIterator.SeekPrefixGE(key), f.otherIterator.Error()
+	found, err := f.otherTiers.findRow(key)
+	return found != nil, err
 }
 
 // summarizeRetainedRow follows an isGarbage that returned false. Garbage that was held
@@ -87,11 +81,4 @@ func (f *garbageFilter) summarizeRetainedRow(summary *garbageSummary, key, value
 	if len(value) == 0 {
 		summary.addRows(1, max(f.current, earliest), max(f.current, earliest))
 	}
-}
-
-func (f *garbageFilter) closeIterator() error {
-	if f.otherIterator == nil {
-		return nil
-	}
-	return f.otherIterator.Close()
 }

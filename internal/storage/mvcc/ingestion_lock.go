@@ -7,7 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-// ingestionLock serializes the changes of Pebble's tables. A merge holds it from its
+// ingestionLock orders flushes with the merges of some sections. A merge holds it from its
 // first read to its excise, which would otherwise remove the rows of a flush in between.
 // A waiting flush therefore makes the merge end at the next key.
 type ingestionLock struct {
@@ -25,6 +25,33 @@ type ingestionLock struct {
 
 func newIngestionLock() *ingestionLock {
 	return &ingestionLock{token: make(chan struct{}, 1), flushArrived: make(chan struct{}, 1)}
+}
+
+// ingestionLocks has the lock of each tier's versions. That of the upper tier also covers the other
+// keyspaces, so it is the only one that a flush needs, unless that clears spans in all tiers.
+type ingestionLocks [tierCount]*ingestionLock
+
+func makeIngestionLocks() (locks ingestionLocks) {
+	for source := range locks {
+		locks[source] = newIngestionLock()
+	}
+	return locks
+}
+
+// selectLock returns the lock that a merge of source within keys needs.
+func (l *ingestionLocks) selectLock(source tier, keys rowcodec.Bounds) *ingestionLock {
+	if rowcodec.Keyspace(keys.Lower[0]) != rowcodec.KeyspaceVersion {
+		return l[upperTier]
+	}
+	return l[source]
+}
+
+// listFlushLocks returns the locks that the flush of buffer needs.
+func (l *ingestionLocks) listFlushLocks(buffer *writebuffer.Buffer) []*ingestionLock {
+	if buffer.HasClearedSpans() {
+		return l[:]
+	}
+	return l[upperTier : upperTier+1]
 }
 
 func (l *ingestionLock) lock() { l.token <- struct{}{} }

@@ -128,11 +128,25 @@ func openStoreWithoutMerges(t testReporter, options Options) *Store {
 	return store
 }
 
-// mergeIntoLowerTier turns all versions of source into one run of the lower tier.
+// makeEqualSpans divides all keys by their first byte.
+func makeEqualSpans(spanCount int) CompleteSpans {
+	owner := CompleteSpans{Spans: make([]kv.Span, spanCount), Complete: hlc.MaxTimestamp}
+	for index := 1; index < spanCount; index++ {
+		boundary := []byte{byte(index * 256 / spanCount)}
+		owner.Spans[index-1].End, owner.Spans[index].Start = boundary, boundary
+	}
+	return owner
+}
+
 func mergeIntoLowerTier(t testReporter, store *Store, source tier) {
-	for rest := partitions[lowerPartition].keys; !rest.IsEmpty() && store.getLayout().hasTables(source, rest); {
+	mergeIntoTier(t, store, source, lowerTier)
+}
+
+// mergeIntoTier turns all versions of source into one run of target.
+func mergeIntoTier(t testReporter, store *Store, source, target tier) {
+	for rest := sections[lowerSection].keys; !rest.IsEmpty() && store.getLayout().hasTables(source, rest); {
 		var err error
-		rest.Lower, err = store.newMergeStep(source, lowerTier).mergeBounds(rest)
+		rest.Lower, err = store.newMergeStep(source, target).mergeBounds(rest)
 		requireNoError(t, err)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // virtualTimeMerger runs the merges that the production rates allow between two flushes of a node.
@@ -34,7 +36,7 @@ func (m *virtualTimeMerger) runStep(source int) (readBytes int, err error) {
 	if source == garbageSource {
 		return m.mergeGarbage(m.getLayout(), m.garbage)
 	}
-	return m.mergePartition(m.getLayout(), source)
+	return m.mergeSection(m.getLayout(), source)
 }
 
 func (m *virtualTimeMerger) flushAndMerge(b *testing.B) {
@@ -58,6 +60,16 @@ func (m *virtualTimeMerger) flushAndMerge(b *testing.B) {
 	}
 }
 
+// measureMeanDepth samples evenly spaced keys.
+func measureMeanDepth(layout *tableLayout, source tier) (meanDepth float64) {
+	const sampleCount = 64
+	for index := range sampleCount {
+		key := rowcodec.AppendPrefix(nil, rowcodec.KeyspaceVersion, []byte{byte(index * 256 / sampleCount), 0x80})
+		meanDepth += float64(layout.intervals[layout.findKeyInterval(key)].tiers[source].depth) / sampleCount
+	}
+	return meanDepth
+}
+
 // BenchmarkLargeStoreWrites grows a store with as many flushes as a full-size one, each divided by
 // the scale. It reports the bytes written per flushed byte during the last third. Run it with -benchtime 1x.
 func BenchmarkLargeStoreWrites(b *testing.B) {
@@ -76,18 +88,21 @@ func BenchmarkLargeStoreWrites(b *testing.B) {
 				merger.flushAndMerge(b)
 			}
 			flushCount := shape.storedBytes / storedBytesPerTransfer / nodeTransfersPerFlush
-			runCountSum := 0
+			runCountSum, depthSums := 0, [tierCount]float64{}
 			for flushIndex := range flushCount {
 				if flushIndex == flushCount-flushCount/3 {
 					store.counters.flushedBytes.Store(0)
-					merger.writtenBytes, runCountSum = [sourceCount]float64{}, 0
+					merger.writtenBytes, runCountSum, depthSums = [sourceCount]float64{}, 0, [tierCount]float64{}
 				}
 				ledger.writeTransfers(session, transfersPerFlush, true)
 				if now := ledger.getTimestamp(); flushIndex%flushesPerCollection == 0 {
-					requireNoError(b, store.StartCollection(now.Add(-time.Hour), now.Add(-24*time.Hour)).PublishSpans([]CompleteSpans{wholeStore}))
+					requireNoError(b, store.StartCollection(now.Add(-time.Hour), now.Add(-24*time.Hour)).PublishSpans([]CompleteSpans{makeEqualSpans(tableCount / 4)}))
 				}
 				merger.flushAndMerge(b)
 				runCountSum += store.GetStatistics().SortedRunCount
+				for source := range tierCount {
+					depthSums[source] += measureMeanDepth(store.getLayout(), source) / float64(flushCount/3)
+				}
 			}
 			flushedBytes, amplification := float64(store.counters.flushedBytes.Load()), 1.0
 			for _, byteCount := range merger.writtenBytes {
@@ -95,8 +110,14 @@ func BenchmarkLargeStoreWrites(b *testing.B) {
 			}
 			b.ReportMetric(amplification, "write-amplification")
 			b.ReportMetric(merger.writtenBytes[garbageSource]/flushedBytes, "by-garbage")
-			b.ReportMetric(merger.writtenBytes[upperPartition]/flushedBytes, "by-upper-tier")
-			b.ReportMetric(merger.writtenBytes[lowerPartition]/flushedBytes, "by-lower-tier")
+			b.ReportMetric(merger.writtenBytes[upperSection]/flushedBytes, "by-upper-tier")
+			var middleBytes float64
+			for _, byteCount := range merger.writtenBytes[upperSection+1 : lowerSection] {
+				middleBytes += byteCount
+			}
+			b.ReportMetric(middleBytes/flushedBytes, "by-middle-tiers")
+			b.Logf("mean_runs_per_tier=%.1f table_count=%d", depthSums, len(store.getLayout().tables))
+			b.ReportMetric(merger.writtenBytes[lowerSection]/flushedBytes, "by-lower-tier")
 			b.ReportMetric(float64(runCountSum)/float64(flushCount/3), "max-runs")
 			b.ReportMetric(float64(store.getLayout().byteCount)*merger.scale/1e9, "full-scale-GB")
 			session.Close()

@@ -75,8 +75,8 @@ func TestMergeSkipsLongGarbageBetweenAClearedSpanAndALongHistory(t *testing.T) {
 		m.putVersions(1, 2*maxVisitedGarbageRows, false)
 		horizon := m.newest
 		m.putVersions(2, longHistoryVersionCount, false)
-		if m.flushStore(); source == lowerTier {
-			mergeAllKeys(t, m.store, upperTier, lowerTier)
+		if m.flushStore(); source != upperTier {
+			mergeAllKeys(t, m.store, upperTier, source)
 		}
 		m.clearKeys(0, 3)
 		m.runCollection(horizon, wholeStore)
@@ -109,7 +109,7 @@ func TestRandomMergesOfClearedSpansLongGarbageAndLongHistories(t *testing.T) {
 				if random.IntN(4) > 0 {
 					m.runCollection(selectReadTimestamp(), wholeStore)
 				}
-				for range random.IntN(3) {
+				for range random.IntN(int(tierCount) + 1) {
 					source := tier(random.IntN(int(tierCount)))
 					mergeAllKeys(t, m.store, source, max(source, tier(random.IntN(int(tierCount)))))
 					for _, at := range []hlc.Timestamp{m.GetHorizons().History, selectReadTimestamp(), m.newest} {

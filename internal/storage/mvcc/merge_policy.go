@@ -7,107 +7,167 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
-// journal/rolling-merges.md derives and measures this policy.
+// journal/rolling-merges.md and journal/middle-tiers-and-partitions.md derive and measure this policy.
 const (
-	// A steady state merges a key range of a tier once it has getRunsPerTier sorted runs.
+	// A steady state merges a key range once it has minRunsPerTier sorted runs in the upper tier, or in the
+	// lower tier of a small store. The lower tier of a large store can have up to maxRunsPerTier.
 	minRunsPerTier = 16
 	maxRunsPerTier = 32
-	// runsPerOtherPartition is that depth for the metadata, the outcomes and the changes.
-	runsPerOtherPartition = 8
+	// runsPerMiddleTier is that depth for a middle tier, and usually for the lower tier below one.
+	runsPerMiddleTier = 5
+	// runsPerOtherSection is that depth for the metadata, the outcomes and the changes.
+	runsPerOtherSection = 8
+	// maxLowerRewriteFactor limits the bytes of the lower tier that are rewritten for each byte that it receives.
+	maxLowerRewriteFactor = 2
 	// minMergeHeight leaves a store with few tables alone.
 	minMergeHeight = 4
 	// minMergeBytesPerSecond finishes the merges of a store that is written slowly or no more.
 	minMergeBytesPerSecond = 1 << 20
 	maxMergeBytesPerSecond = 1 << 30
-	// maxTierRatio is the largest lower tier, relative to the upper one, that receives it.
-	// Small runs would make the lower tier rewrite many bytes for each new one.
-	maxTierRatio = 256
+	// maxUpperRatio is the largest tier, relative to the upper one, that receives it, and maxMiddleRatio is
+	// that for a middle tier. Small runs would make the lower tier rewrite many bytes for each new one.
+	maxUpperRatio  = 256
+	maxMiddleRatio = 64
 )
 
-// partition is the tables that are merged with each other.
-type partition struct {
+// section is the tables that are merged with each other.
+type section struct {
 	keys rowcodec.Bounds
 	tier tier
 }
 
 const (
-	metadataPartition = iota
-	outcomePartition
-	upperPartition
-	lowerPartition
-	changePartition
-	partitionCount
+	metadataSection = iota
+	outcomeSection
+	// The versions have one section for each tier, from upperSection to lowerSection.
+	upperSection
+	lowerSection  = upperSection + int(lowerTier)
+	changeSection = lowerSection + 1
+	sectionCount  = changeSection + 1
 )
 
-var partitions = [partitionCount]partition{
-	metadataPartition: {rowcodec.AllMetadata, lowerTier},
-	outcomePartition:  {rowcodec.AllOutcomes, lowerTier},
-	upperPartition:    {rowcodec.AllVersions, upperTier},
-	lowerPartition:    {rowcodec.AllVersions, lowerTier},
-	changePartition:   {rowcodec.AllChanges, lowerTier},
-}
-
-// getRunsPerTier grows with the store. With N runs per tier, the lower tier is rewritten once in
-// N*N flushes, each of about half a buffer. This N rewrites 2 bytes of it for each flushed byte.
-func (s *Store) getRunsPerTier(l *tableLayout) float64 {
-	return min(max(math.Sqrt(l.partitions[lowerPartition].byteCount/float64(s.options.MemtableBytes)), minRunsPerTier), maxRunsPerTier)
-}
-
-// getTargetDepth returns the depth at which a steady state merges a key range of a partition.
-func (s *Store) getTargetDepth(l *tableLayout, index int) float64 {
-	if index == upperPartition || index == lowerPartition {
-		return s.getRunsPerTier(l)
+var sections = func() (all [sectionCount]section) {
+	all[metadataSection] = section{rowcodec.AllMetadata, lowerTier}
+	all[outcomeSection] = section{rowcodec.AllOutcomes, lowerTier}
+	all[changeSection] = section{rowcodec.AllChanges, lowerTier}
+	for source := range tierCount {
+		all[getVersionSection(source)] = section{rowcodec.AllVersions, source}
 	}
-	return runsPerOtherPartition
+	return all
+}()
+
+func getVersionSection(source tier) int { return upperSection + int(source) }
+
+func isVersionSection(index int) bool { return index >= upperSection && index <= lowerSection }
+
+// tierPlan is the tiers that a store of some size uses. Each middle tier costs one more write of every
+// row, and makes the runs that the lower tier receives runsPerMiddleTier times as large.
+type tierPlan struct {
+	// lastMiddleTier is upperTier in a small store. The middle tiers below it only pass on what they still have.
+	lastMiddleTier tier
+	// lowerDepth is the depth at which a steady state merges a key range of the lower tier.
+	lowerDepth float64
 }
 
-// getMergeTarget returns the tier that receives the merges of a partition.
-func (l *tableLayout) getMergeTarget(index int) tier {
-	if index == upperPartition && l.partitions[upperPartition].byteCount*maxTierRatio < l.partitions[lowerPartition].byteCount {
-		return upperTier
+func (s *Store) planTiers(l *tableLayout) tierPlan {
+	lowerBytes, largeBytes := l.sections[lowerSection].byteCount, float64(s.options.LargeStoreBytes)
+	if lowerBytes < largeBytes {
+		return tierPlan{lastMiddleTier: upperTier, lowerDepth: minRunsPerTier}
 	}
-	return lowerTier
+	// A store becomes large at minRunsPerTier of the runs that the upper tier writes.
+	last, runBytes := firstMiddleTier, largeBytes/minRunsPerTier*runsPerMiddleTier
+	for last+1 < lowerTier && lowerBytes > maxLowerRewriteFactor*runsPerMiddleTier*runBytes {
+		last, runBytes = last+1, runBytes*runsPerMiddleTier
+	}
+	return tierPlan{lastMiddleTier: last, lowerDepth: min(max(lowerBytes/runBytes/maxLowerRewriteFactor, runsPerMiddleTier), maxRunsPerTier)}
 }
 
-func (l *tableLayout) movesRows(index int) bool {
-	return index == upperPartition && l.getMergeTarget(index) == lowerTier
+func (p tierPlan) isLarge() bool { return p.lastMiddleTier > upperTier }
+
+// getTargetDepth returns the depth at which a steady state merges a key range of a section.
+func (p tierPlan) getTargetDepth(index int) float64 {
+	switch {
+	case index == upperSection:
+		return minRunsPerTier
+	case index == lowerSection:
+		return p.lowerDepth
+	case isVersionSection(index):
+		return runsPerMiddleTier
+	}
+	return runsPerOtherSection
 }
 
-// getMergeDebt returns the bytes of a partition, each weighted by how near its merge is.
-// It is zero if the partition needs no merge.
+// getFlushesPerRun returns how often a section gains a run: with each pass over the tier above it.
+func (p tierPlan) getFlushesPerRun(index int) float64 {
+	flushCount := 1.0
+	for above := upperSection; isVersionSection(index) && above < index && sections[above].tier <= p.lastMiddleTier; above++ {
+		flushCount *= p.getTargetDepth(above)
+	}
+	return flushCount
+}
+
+// getMergeTarget returns the tier that receives the merges of a section.
+func (s *Store) getMergeTarget(l *tableLayout, index int) tier {
+	source, last := sections[index].tier, s.planTiers(l).lastMiddleTier
+	if source > last {
+		return lowerTier
+	}
+	target, maxRatio := source+1, float64(maxMiddleRatio)
+	if source == last {
+		target = lowerTier
+	}
+	if source == upperTier {
+		maxRatio = maxUpperRatio
+	}
+	if l.sections[index].byteCount*maxRatio < l.sections[getVersionSection(target)].byteCount {
+		return source
+	}
+	return target
+}
+
+func (s *Store) movesRows(l *tableLayout, index int) bool {
+	return s.getMergeTarget(l, index) != sections[index].tier
+}
+
+// isMoveDue takes a section that moves its rows.
+func (s *Store) isMoveDue(l *tableLayout, index int) bool {
+	measured := l.sections[index]
+	isUnused := sections[index].tier > s.planTiers(l).lastMiddleTier
+	return measured.height >= minMergeHeight || isUnused || index == upperSection && measured.byteCount >= float64(s.options.MemtableBytes)
+}
+
+// getMergeDebt returns the bytes of a section, each weighted by how near its merge is.
+// It is zero if the section needs no merge.
 func (s *Store) getMergeDebt(l *tableLayout, index int) float64 {
-	switch measured := l.partitions[index]; {
-	case s.lacksSpaceForPass(l, index):
-	case l.movesRows(index) && (measured.height >= minMergeHeight || measured.byteCount >= float64(s.options.MemtableBytes)):
+	switch measured := l.sections[index]; {
+	case measured.depth == 0, s.lacksSpaceForPass(l, index):
+	case s.movesRows(l, index) && s.isMoveDue(l, index):
 		return measured.byteCount
-	case measured.height >= minMergeHeight, index == metadataPartition && measured.height > 1 && s.isSpaceUrgent.Load():
-		return measured.overlapBytes / s.getTargetDepth(l, index)
+	case measured.height >= minMergeHeight, index == metadataSection && measured.height > 1 && s.isSpaceUrgent.Load():
+		return measured.overlapBytes / s.planTiers(l).getTargetDepth(index)
 	}
 	return 0
 }
 
-// getMergeBytesPerFlush returns the input of a partition's merges. A cursor that passes all
+// getMergeBytesPerFlush returns the input of a section's merges. A cursor that passes all
 // keys once in the target depth of runs leaves a debt of half of what it merges in a pass. This is
 // the inverse of that relation, so the depth converges to its target and the work is even.
 func (s *Store) getMergeBytesPerFlush(l *tableLayout, index int) float64 {
-	runsPerTier := s.getRunsPerTier(l)
-	bytesPerRun := 2 * s.getMergeDebt(l, index) / s.getTargetDepth(l, index)
-	// The work doubles with each quarter of runsPerTier by which a partition is far too deep.
-	bytesPerRun *= math.Exp2(4 * min(max(l.partitions[index].getReadCost()/runsPerTier-1.5, 0), 2))
-	if index == lowerPartition {
-		return bytesPerRun / runsPerTier // It gains a run with each pass over the upper tier.
-	}
-	return bytesPerRun
+	plan := s.planTiers(l)
+	bytesPerRun := 2 * s.getMergeDebt(l, index) / plan.getTargetDepth(index)
+	// The work doubles with each quarter of minRunsPerTier by which a section is far too deep.
+	bytesPerRun *= math.Exp2(4 * min(max(l.sections[index].getReadCost()/max(plan.getTargetDepth(index), minRunsPerTier)-1.5, 0), 2))
+	return bytesPerRun / plan.getFlushesPerRun(index)
 }
 
-// getMergeRate returns bytes per second, or zero if the partition needs no merge.
+// getMergeRate returns bytes per second, or zero if the section needs no merge.
 func (s *Store) getMergeRate(l *tableLayout, index int) float64 {
 	switch bytesPerFlush := s.getMergeBytesPerFlush(l, index); {
 	case bytesPerFlush == 0:
 		return 0
 	case s.options.MergesSynchronously:
 		return minMergeBytesPerSecond // The frequency of flushes depends on the clock.
-	case s.getPartitionBacklog(l, index) > 0:
+	case s.getSectionBacklog(l, index) > 0:
 		return maxMergeBytesPerSecond // The flushes may be waiting.
 	default:
 		return max(bytesPerFlush*s.pace.getFlushesPerSecond(), minMergeBytesPerSecond)
@@ -117,21 +177,24 @@ func (s *Store) getMergeRate(l *tableLayout, index int) float64 {
 // getMergeBacklog is the part of GetBacklog that merges cause. Flushes wait while it is 1.
 func (s *Store) getMergeBacklog() (backlog float64) {
 	layout := s.getLayout()
-	for index := range partitionCount {
-		backlog = max(backlog, s.getPartitionBacklog(layout, index))
+	for index := range sectionCount {
+		backlog = max(backlog, s.getSectionBacklog(layout, index))
 	}
 	return backlog
 }
 
-func (s *Store) getPartitionBacklog(l *tableLayout, index int) float64 {
-	backlogDepth := 2*s.getRunsPerTier(l) + minRunsPerTier
-	return scaleToUnitInterval(l.partitions[index].getReadCost(), backlogDepth, backlogDepth+3*minRunsPerTier)
+func (s *Store) getSectionBacklog(l *tableLayout, index int) float64 {
+	backlogDepth := 3.0 * minRunsPerTier
+	if index == lowerSection {
+		backlogDepth = 2*max(s.planTiers(l).lowerDepth, minRunsPerTier) + minRunsPerTier
+	}
+	return scaleToUnitInterval(l.sections[index].getReadCost(), backlogDepth, backlogDepth+3*minRunsPerTier)
 }
 
-// selectMergeBounds returns the next keys from the partition's cursor on that are nearly as
+// selectMergeBounds returns the next keys from the section's cursor on that are nearly as
 // deep as any. A merge of them ends after one table.
 func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, error) {
-	p, measured, cursor := partitions[index], l.partitions[index], s.merger.cursors[index]
+	p, measured, cursor := sections[index], l.sections[index], s.merger.cursors[index]
 	minDepth, cursorIndex := (3*measured.depth+3)/4, measured.start
 	if cursor != nil {
 		cursorIndex = l.findInterval(keyBoundary{key: cursor})
@@ -149,7 +212,7 @@ func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, e
 // extendToGap returns where a merge of the interval at index starts. It goes back to the
 // nearer of cursor and a gap between tables, unless that is far. Otherwise the merge would
 // leave the first few rows of each table, and with them its whole file.
-func (s *Store) extendToGap(l *tableLayout, p partition, index int, cursor []byte) ([]byte, error) {
+func (s *Store) extendToGap(l *tableLayout, p section, index int, cursor []byte) ([]byte, error) {
 	start := l.intervals[index].lower.roundDown()
 	gap := l.intervals[l.findGapBefore(p.tier, index, l.findInterval(keyBoundary{key: p.keys.Lower}))].lower.roundDown()
 	extension := rowcodec.Bounds{Lower: gap, Upper: start}

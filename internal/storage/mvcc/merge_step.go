@@ -16,15 +16,21 @@ import (
 )
 
 // mergeStep replaces all tables of one tier within a key range with one sorted run, in
-// the same tier or the one below. It omits garbage.
+// the same tier or one below it. It omits garbage.
 type mergeStep struct {
 	*Store
+	// mergeBounds raises target to the first tier below source that has tables within the keys.
 	source, target tier
+	ingestion      *ingestionLock
+	// pacer spaces the reads, at the rate of all merges divided by concurrentCount.
+	pacer           *bytePacer
+	concurrentCount int
 	// tableBytes is below that of the Store on a nearly full disk.
 	tableBytes int
-	// inputs and filter are replaced whenever the step takes the ingestion lock.
-	inputs *tableSet
-	filter garbageFilter
+	// These three are replaced whenever the step takes the ingestion lock.
+	inputs         *tableSet
+	inputSummaries tableSummaries
+	filter         garbageFilter
 
 	outputs []stagedTable
 	// table is the unfinished output, or nil. Its input starts at tableStart.
@@ -41,16 +47,18 @@ type mergeStep struct {
 }
 
 func (s *Store) newMergeStep(source, target tier) *mergeStep {
-	return &mergeStep{Store: s, source: source, target: target, tableBytes: s.limitTableBytes()}
+	return &mergeStep{Store: s, source: source, target: target, tableBytes: s.limitTableBytes(), pacer: &s.merger.pacers[0], concurrentCount: 1}
 }
 
 // MergeBounds merges from the start of keys until it has written one table or a flush
 // is waiting. It returns the prefix at which it ended.
 func (m *mergeStep) mergeBounds(keys rowcodec.Bounds) (end []byte, err error) {
+	m.ingestion = m.ingestionLocks.selectLock(m.source, keys)
 	m.ingestion.lock()
 	defer m.ingestion.unlock()
 	m.pinInputs()
 	defer m.unpinInputs()
+	m.target = m.inputs.layout.limitTarget(m.source, m.target, keys)
 	if end, err = m.writeRows(keys, true); err == nil && rowcodec.SplitKey(end) < len(end) {
 		end, err = m.mergeLongHistory(rowcodec.Bounds{Lower: keys.Lower, Upper: end})
 	}
@@ -66,15 +74,16 @@ func (m *mergeStep) mergeBounds(keys rowcodec.Bounds) (end []byte, err error) {
 }
 
 func (m *mergeStep) pinInputs() {
+	// No flush may be ingested in between, because the plan counts on the rows of all flushes before it.
+	m.installMutex.Lock()
+	defer m.installMutex.Unlock()
 	m.inputs = m.pinTables()
 	// The plan is checked after the pin, so no row of an import that revoked it is in inputs.
-	m.filter = garbageFilter{plan: m.getCollectionPlan(), tables: m.inputs, otherTier: m.source.getOther()}
+	m.filter = garbageFilter{plan: m.getCollectionPlan(), otherTiers: tableLookup{tables: m.inputs}}
+	m.filter.otherTiers.isTierSkipped[m.source] = true
 }
 
-func (m *mergeStep) unpinInputs() {
-	_ = m.latch.RecordError(m.filter.closeIterator())
-	m.inputs.unpinTables()
-}
+func (m *mergeStep) unpinInputs() { m.inputs.unpinTables() }
 
 // mergeLongHistory merges head and the rest of the prefix in which head ends. An excise
 // cannot end within a prefix, and a flush cannot wait for millions of versions. New
@@ -108,7 +117,7 @@ func (m *mergeStep) writeRows(keys rowcodec.Bounds, mayStop bool) (end []byte, e
 	for _, input := range inputs {
 		rows.AddTables(input)
 	}
-	m.tableStart, m.compressionRatio = keys.Lower, m.estimateCompressionRatio(m.inputs.layout, m.source, keys)
+	m.tableStart, m.compressionRatio = keys.Lower, m.inputSummaries.estimateCompressionRatio(m.inputs.layout, m.source, keys)
 	end, err = m.copyRows(rows, mayStop)
 	if m.filter.hasDroppedDeletion {
 		m.deletionPlans = append(m.deletionPlans, m.filter.plan)
@@ -125,10 +134,10 @@ func (m *mergeStep) writeRows(keys rowcodec.Bounds, mayStop bool) (end []byte, e
 
 // openInputs leaves tombstones to Pebble's iterator.
 func (m *mergeStep) openInputs(keys rowcodec.Bounds) (inputs []writebuffer.TableCursor, err error) {
-	isPlain, err := m.hasOnlyPlainTables(m.inputs.layout, m.source, keys)
+	m.inputSummaries, err = m.loadSummaries(m.inputs.layout)
 	if err != nil {
 		return nil, err
-	} else if !isPlain {
+	} else if !m.inputSummaries.hasOnlyPlainTables(m.inputs.layout, m.source, keys) {
 		iterator, err := m.inputs.newIterator(m.source, keys)
 		return []writebuffer.TableCursor{iterator}, err
 	}
@@ -192,11 +201,16 @@ func (m *mergeStep) countReadBytes(byteCount int) error {
 			return errCanceled
 		}
 	}
-	m.waitForMergeRead(int(float64(m.unpacedBytes) / m.compressionRatio))
+	m.waitForRead(int(float64(m.unpacedBytes) / m.compressionRatio))
 	if m.unpacedBytes = 0; m.latch.GetContext().Err() != nil {
 		return errCanceled
 	}
 	return nil
+}
+
+// waitForRead paces the merges by their input, so that garbage is not read at full speed.
+func (m *mergeStep) waitForRead(byteCount int) {
+	m.waitForMergeRead(m.pacer, m.ingestion, byteCount*m.concurrentCount)
 }
 
 func (m *mergeStep) writeRow(key, value []byte) (err error) {
@@ -223,8 +237,8 @@ func (m *mergeStep) finishOutput(end []byte, cause error) error {
 	if m.table == nil {
 		return cause
 	}
-	if cause == nil && m.source == upperTier {
-		cause = m.inheritGarbage(&m.table.garbage, rowcodec.Bounds{Lower: m.tableStart, Upper: end}, m.droppedCount)
+	if cause == nil && m.source != lowerTier {
+		cause = m.inheritGarbage(&m.table.garbage, rowcodec.Bounds{Lower: m.tableStart, Upper: end})
 	}
 	output, err := m.table.finishTable(cause)
 	m.outputs, m.table, m.tableStart = append(m.outputs, output), nil, end
@@ -258,6 +272,8 @@ func (m *mergeStep) checkExcisedTables(merged rowcodec.Bounds) error {
 }
 
 func (m *mergeStep) installOutputs(merged rowcodec.Bounds) (err error) {
+	m.installMutex.Lock()
+	defer m.installMutex.Unlock()
 	if err := m.checkExcisedTables(merged); err != nil {
 		return err
 	}
@@ -288,7 +304,7 @@ func (s *Store) waitForRevokedMerge() {
 	defer s.merger.deletionMutex.Unlock()
 }
 
-// appendHorizonsTable makes the horizons durable with the ingestion that removes rows below them.
+// appendHorizonsTable makes the horizons durable with the ingestion that removes rows below them. It requires installMutex.
 func (s *Store) appendHorizonsTable(tables []stagedTable) ([]stagedTable, error) {
 	horizons := s.GetHorizons()
 	if horizons == s.merger.durableHorizons {

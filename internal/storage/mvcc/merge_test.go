@@ -77,7 +77,7 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 			store, session := openManualStore(t, vfs.NewMem(), 32<<10)
 			store.SetSpaceUrgent(true)
 			random := rand.New(rand.NewPCG(1, 1))
-			var credits [partitionCount]float64
+			var credits [sectionCount]float64
 			var previous Statistics
 			totalReadBytes := 0
 			for flush := range uint64(flushCount) {
@@ -88,7 +88,7 @@ func TestMergesKeepTheDepthBoundedWithEvenWork(t *testing.T) {
 				requireNoError(t, store.Flush())
 				for index := range credits {
 					for credits[index] += store.getMergeBytesPerFlush(store.getLayout(), index); credits[index] > 0 && store.getMergeDebt(store.getLayout(), index) > 0; {
-						readBytes, err := store.mergePartition(store.getLayout(), index)
+						readBytes, err := store.mergeSection(store.getLayout(), index)
 						requireNoError(t, err)
 						credits[index] -= float64(readBytes)
 						totalReadBytes += readBytes
@@ -156,7 +156,7 @@ func mergeLongHistoryDuringFlush(t *testing.T, write func(*Session)) (store *Sto
 	session.Commit()
 	requireNoError(t, store.Flush())
 	beforeCreate.Store(new(func() {
-		if len(store.ingestion.token) == 0 {
+		if len(store.ingestionLocks[upperTier].token) == 0 {
 			beforeCreate.Store(nil)
 			write(session)
 			session.Commit()
@@ -343,4 +343,13 @@ func TestMergesOnAFullDiskWaitForAReaderOfTheirInputs(t *testing.T) {
 	for exporter.Close(); droppedCount < keyCount; {
 		droppedCount += s.collectAll(5)
 	}
+}
+
+// mergeSection runs the next merge of a section by itself.
+func (s *Store) mergeSection(layout *tableLayout, index int) (readBytes int, err error) {
+	planned, err := s.planMerge(layout, index)
+	if err != nil {
+		return 0, err
+	}
+	return planned.runMerge()
 }

@@ -1,15 +1,17 @@
 package mvcc
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// garbageSource is the source of merges that follows those of the partitions.
-	garbageSource = partitionCount
-	sourceCount   = partitionCount + 1
+	// garbageSource is the source of merges that follows those of the sections.
+	garbageSource = sectionCount
+	sourceCount   = sectionCount + 1
 	// ingestionCostBytes is about as much work as the syncs of one merge.
 	ingestionCostBytes = 64 << 10
 )
@@ -21,21 +23,21 @@ type merger struct {
 	// isOutOfSpace is set if the latest merge discarded an output that would not fit the disk.
 	isOutOfSpace atomic.Bool
 
-	// mutex serializes merges and guards the fields below.
+	// durableHorizons is the value of mergedHorizonsKey. Store.installMutex guards it.
+	durableHorizons Horizons
+
+	// mutex serializes the rounds of merges and guards the fields below.
 	mutex sync.Mutex
-	// cursors are where the latest merge of each partition ended.
-	cursors       [partitionCount][]byte
+	// cursors are where the latest merge of each section ended.
+	cursors       [sectionCount][]byte
 	garbageCursor []byte
 	// credits are the bytes by which each source is behind its share of the merges.
 	credits     [sourceCount]float64
 	garbageRate float64
-	pacer       bytePacer
-	// summaries has those of the live tables by file name.
-	summaries map[string]tableSummary
+	// pacers has one element for each merge of a round.
+	pacers [maxConcurrentMergeCount]bytePacer
 	// clearedSpanBytes caches the sizes that estimateClearedBytes has read.
 	clearedSpanBytes map[clearedSpan]uint64
-	// durableHorizons is the value of mergedHorizonsKey.
-	durableHorizons Horizons
 }
 
 // requestMerges follows any event that may make a merge due.
@@ -55,7 +57,7 @@ func (s *Store) mergeWhileDue() {
 	}
 }
 
-// mergeOnce serves the source that is furthest behind its share.
+// mergeOnce runs one round, for the source that is furthest behind its share and for those that can run beside it.
 func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	m := &s.merger
 	m.mutex.Lock()
@@ -73,69 +75,64 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	s.counters.rowCount.Store(&garbage.storedRowCount)
 	rates, totalRate := s.listMergeRates(layout)
 	if totalRate > 0 && s.lacksSpaceForRowMerges() {
-		rates, totalRate = [sourceCount]float64{metadataPartition: rates[metadataPartition]}, rates[metadataPartition]
+		rates, totalRate = [sourceCount]float64{metadataSection: rates[metadataSection]}, rates[metadataSection]
 	}
 	if totalRate == 0 || s.wouldExhaustDisk() {
 		return false, nil
 	}
-	source := m.selectSource(rates)
 	m.isOutOfSpace.Store(false)
-	var byteCount int
-	if source == garbageSource {
-		byteCount, err = s.mergeGarbage(layout, garbage)
+	var readBytes [sourceCount]int
+	sources := m.rankSources(rates)
+	if sources[0] == garbageSource {
+		sources = sources[:1]
+		readBytes[garbageSource], err = s.mergeGarbage(layout, garbage)
 	} else {
-		byteCount, err = s.mergePartition(layout, source)
+		sources, readBytes, err = s.mergeSections(layout, sources, s.getMaxMergeCount(totalRate))
 	}
-	s.waitForMergeRead(ingestionCostBytes)
-	for index, rate := range rates {
-		m.credits[index] += float64(byteCount+ingestionCostBytes) * rate / totalRate
+	s.waitForMergeRead(&m.pacers[0], s.ingestionLocks[upperTier], ingestionCostBytes)
+	for _, source := range sources {
+		costBytes := float64(readBytes[source] + ingestionCostBytes)
+		for index, rate := range rates {
+			m.credits[index] += costBytes * rate / totalRate
+		}
+		m.credits[source] -= costBytes
 	}
-	m.credits[source] -= float64(byteCount + ingestionCostBytes)
 	return !m.isOutOfSpace.Load(), err
 }
 
 func (s *Store) listMergeRates(layout *tableLayout) (rates [sourceCount]float64, totalRate float64) {
 	rates[garbageSource], totalRate = s.merger.garbageRate, s.merger.garbageRate
-	for index := range partitionCount {
+	for index := range sectionCount {
 		rates[index] = s.getMergeRate(layout, index)
 		totalRate += rates[index]
 	}
 	return rates, totalRate
 }
 
-// selectSource takes rates of which one is positive.
-func (m *merger) selectSource(rates [sourceCount]float64) int {
-	selected := -1
+// rankSources takes rates of which one is positive. It returns their sources, the
+// one that is furthest behind its share first.
+func (m *merger) rankSources(rates [sourceCount]float64) (sources []int) {
 	for index, rate := range rates {
 		if rate == 0 {
 			m.credits[index] = 0
-		} else if selected < 0 || m.credits[index] > m.credits[selected] {
-			selected = index
+		} else {
+			sources = append(sources, index)
 		}
 	}
-	return selected
+	slices.SortStableFunc(sources, func(left, right int) int { return cmp.Compare(m.credits[right], m.credits[left]) })
+	return sources
 }
 
-func (s *Store) mergePartition(layout *tableLayout, index int) (readBytes int, err error) {
-	keys, err := s.selectMergeBounds(layout, index)
-	if err != nil {
-		return 0, err
-	}
-	step := s.newMergeStep(partitions[index].tier, layout.getMergeTarget(index))
-	s.merger.cursors[index], err = step.mergeBounds(keys)
-	return int(step.readBytes), err
-}
-
-// waitForMergeRead paces the merges by their input, so that garbage is not read at full speed.
-func (s *Store) waitForMergeRead(byteCount int) {
-	if s.options.MergesSynchronously || s.isSpaceUrgent.Load() || s.ingestion.isFlushWaiting.Load() {
+// waitForMergeRead ends early if a flush needs lock.
+func (s *Store) waitForMergeRead(pacer *bytePacer, lock *ingestionLock, byteCount int) {
+	if s.options.MergesSynchronously || s.isSpaceUrgent.Load() || lock.isFlushWaiting.Load() {
 		return
 	}
 	_, totalRate := s.listMergeRates(s.getLayout())
-	if wait := s.merger.pacer.reserveBytes(byteCount, max(totalRate, minMergeBytesPerSecond)); wait > 0 {
+	if wait := pacer.reserveBytes(byteCount, max(totalRate, minMergeBytesPerSecond)); wait > 0 {
 		select {
 		case <-time.After(wait):
-		case <-s.ingestion.flushArrived:
+		case <-lock.flushArrived:
 		case <-s.latch.GetContext().Done():
 		}
 	}

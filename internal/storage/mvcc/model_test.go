@@ -316,8 +316,16 @@ func (m *modelMachine) stepFlush(t *rapid.T) {
 // mergeSpan merges up to one table from a random key on.
 func (m *modelMachine) mergeSpan(t *rapid.T) {
 	if span := spanGenerator.Draw(t, "span"); !span.IsEmpty() {
-		tiers := rapid.SampledFrom([][2]tier{{upperTier, lowerTier}, {lowerTier, lowerTier}, {upperTier, upperTier}}).Draw(t, "tiers")
-		_, err := m.store.newMergeStep(tiers[0], tiers[1]).mergeBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span))
+		// Most merges take a tier that has versions.
+		sources := []tier{upperTier, lowerTier}
+		for source := range tierCount {
+			if m.store.getLayout().hasVersions(source) {
+				sources = append(sources, source)
+			}
+		}
+		source := rapid.SampledFrom(sources).Draw(t, "source")
+		target := tier(rapid.IntRange(int(source), int(lowerTier)).Draw(t, "target"))
+		_, err := m.store.newMergeStep(source, target).mergeBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span))
 		requireNoError(t, err)
 		m.deleteAndCheckRows(t, func(modelKey) bool { return false })
 	}

@@ -25,6 +25,8 @@ const (
 	versionCacheDivisor = 4
 	// tablesPerBuffer is the size of a full write buffer relative to a table, up to maxTableBytes.
 	tablesPerBuffer = 4
+	// buffersPerLargeStore is minRunsPerTier passes over the upper tier, whose flushes have about half a buffer each.
+	buffersPerLargeStore = minRunsPerTier * minRunsPerTier / 2
 )
 
 // Options configures a Store.
@@ -44,6 +46,9 @@ type Options struct {
 	// MemtableBytes is the size at which the write buffer is flushed; 0 is 32 MiB.
 	// It grows on use. A slow disk lets the buffers reach 4 times as much.
 	MemtableBytes uint64
+	// LargeStoreBytes is the size of the lower tier from which the store uses middle tiers
+	// and partitions; 0 is 128 times MemtableBytes. It is not part of the format.
+	LargeStoreBytes uint64
 	// OutcomePeriod is the interval of deadlines whose outcomes are deleted together;
 	// 0 is one minute. It is part of the format, and the same on all nodes.
 	OutcomePeriod time.Duration
@@ -79,6 +84,7 @@ func (o Options) applyDefaults() Options {
 	o.KeyFilterBytes = cmp.Or(o.KeyFilterBytes, o.CacheBytes/keyFilterDivisor)
 	o.TableFilterBytes = cmp.Or(o.TableFilterBytes, o.CacheBytes)
 	o.MemtableBytes = max(cmp.Or(o.MemtableBytes, defaultMemtableBytes), minMemtableBytes)
+	o.LargeStoreBytes = cmp.Or(o.LargeStoreBytes, o.MemtableBytes*buffersPerLargeStore)
 	o.OutcomePeriod = max(cmp.Or(o.OutcomePeriod, time.Minute), minOutcomePeriod)
 	return o
 }

@@ -39,14 +39,11 @@ type runTable struct {
 	keys rowcodec.Bounds
 }
 
-// hasOnlyPlainTables is false if a table of source within keys has tombstones. It requires the merger's mutex.
-func (s *Store) hasOnlyPlainTables(layout *tableLayout, source tier, keys rowcodec.Bounds) (bool, error) {
-	if err := s.loadSummaries(layout); err != nil {
-		return false, err
-	}
+// hasOnlyPlainTables is false if a table of source within keys has tombstones.
+func (s tableSummaries) hasOnlyPlainTables(layout *tableLayout, source tier, keys rowcodec.Bounds) bool {
 	return !slices.ContainsFunc(layout.tables, func(table layoutTable) bool {
-		return !s.merger.summaries[table.fileName].isPlain && layout.overlapsTable(table, source, keys)
-	}), nil
+		return !s[table.fileName].isPlain && layout.overlapsTable(table, source, keys)
+	})
 }
 
 // makeRunReaders returns the tables of source within keys, the newest run first.

@@ -8,7 +8,7 @@ import (
 
 // Statistics describes a store. Its counters start at Open.
 type Statistics struct {
-	// LevelBytes is the size of the tables of the upper tier and of the lower one.
+	// LevelBytes is the size of the tables of the upper tier and of all others.
 	LevelBytes []uint64
 	// SortedRunCount is the most tables that the read of one key may consult.
 	SortedRunCount int
@@ -43,16 +43,19 @@ type storeCounters struct {
 // GetStatistics does not block.
 func (s *Store) GetStatistics() Statistics {
 	layout, counters := s.getLayout(), &s.counters
-	upper, lower := layout.partitions[upperPartition], layout.partitions[lowerPartition]
 	statistics := Statistics{
-		LevelBytes:     []uint64{uint64(upper.byteCount), layout.byteCount - min(uint64(upper.byteCount), layout.byteCount)},
-		SortedRunCount: upper.depth + lower.depth, Backlog: s.GetBacklog(), KeyFilterBytes: s.keyFilter.Load().getAllocatedBytes(),
+		Backlog: s.GetBacklog(), KeyFilterBytes: s.keyFilter.Load().getAllocatedBytes(),
 		FlushedBytes: counters.flushedBytes.Load(), CompactedBytes: counters.mergedBytes.Load(), GarbageBytes: counters.garbageBytes.Load(),
 		WriteStallCount: counters.writeStallCount.Load(), WriteStallDuration: time.Duration(counters.writeStallNanoseconds.Load()),
 		FilterNegativeCount: counters.filterNegativeCount.Load(), FilterFalsePositiveCount: counters.filterFalsePositiveCount.Load(),
 		TableReadCount: s.fs.CountTableReads(),
 	}
-	for index := range partitionCount {
+	for source := range tierCount {
+		statistics.SortedRunCount += layout.sections[getVersionSection(source)].depth
+	}
+	upperBytes := uint64(layout.sections[upperSection].byteCount)
+	statistics.LevelBytes = []uint64{upperBytes, layout.byteCount - min(upperBytes, layout.byteCount)}
+	for index := range sectionCount {
 		statistics.CompactionDebtBytes += uint64(s.getMergeDebt(layout, index))
 	}
 	return statistics

@@ -42,7 +42,12 @@ type Store struct {
 	tableCache    *pointread.Cache
 	// areIndexesLoaded is set once loadAllIndexes has succeeded.
 	areIndexesLoaded atomic.Bool
-	ingestion        *ingestionLock
+	ingestionLocks   ingestionLocks
+	// installMutex serializes the changes of Pebble's tables. It is taken after any ingestionLock.
+	installMutex sync.Mutex
+	summaries    summaryCache
+	// partitionBoundaries is nil until a Collection of a large store has published its spans.
+	partitionBoundaries atomic.Pointer[partitionBoundaries]
 	// tableBytes is the size at which a table ends.
 	tableBytes       int
 	stagedTableCount atomic.Uint64
@@ -98,17 +103,16 @@ func Open(options Options) (*Store, error) {
 func newStore(options Options) *Store {
 	options = options.applyDefaults()
 	s := &Store{
-		options:      options,
-		preloadSlots: make(chan struct{}, maxRunningPreloads),
-		pool:         writebuffer.NewPool(options.MemtableBytes),
-		repairer:     newRepairer(options),
-		revocations:  revocationList{last: &revocation{}},
-		pace:         newFlushPace(),
-		ingestion:    newIngestionLock(),
-		latch:        tablefs.NewLatch(options.Logger),
-		tableBytes:   int(min(options.MemtableBytes/tablesPerBuffer, maxTableBytes)),
-		merger:       merger{summaries: map[string]tableSummary{}},
-		versionCache: newVersionCache(options.VersionCacheBytes),
+		options:        options,
+		preloadSlots:   make(chan struct{}, maxRunningPreloads),
+		pool:           writebuffer.NewPool(options.MemtableBytes),
+		repairer:       newRepairer(options),
+		revocations:    revocationList{last: &revocation{}},
+		pace:           newFlushPace(),
+		ingestionLocks: makeIngestionLocks(),
+		latch:          tablefs.NewLatch(options.Logger),
+		tableBytes:     int(min(options.MemtableBytes/tablesPerBuffer, maxTableBytes)),
+		versionCache:   newVersionCache(options.VersionCacheBytes),
 	}
 	s.fs = tablefs.New(options.FS, s.latch, options.KeepsObsoleteTables)
 	s.pebbleOptions = makePebbleOptions(s.options, s.repairer.WrapFS(s.fs), s.latch)

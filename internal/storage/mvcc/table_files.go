@@ -86,7 +86,7 @@ func (f *tableFiles) unpinFiles() (err error) {
 // listPointReadFiles returns the files with outcomes or versions that previous lacks, the newest first.
 func (t *tableSet) listPointReadFiles(previous tableFiles) (files []*pointread.Table) {
 	for index, table := range slices.Backward(t.layout.tables) {
-		hasPointReads := table.end > t.layout.partitions[outcomePartition].start && table.start < t.layout.partitions[lowerPartition].end
+		hasPointReads := table.end > t.layout.sections[outcomeSection].start && table.start < t.layout.sections[lowerSection].end
 		if hasPointReads && previous.byName[table.fileName] == nil {
 			files = append(files, t.files.byIndex[index])
 		}

@@ -13,11 +13,11 @@ import (
 // tableLayout describes how the tables of a tableSet overlap. It is immutable.
 type tableLayout struct {
 	tables []layoutTable
-	// intervals divide the logical keys at every bound of a table or a partition. The
+	// intervals divide the logical keys at every bound of a table or a section. The
 	// last one is empty, and only ends the one before it.
-	intervals  []keyInterval
-	partitions [partitionCount]partitionLayout
-	byteCount  uint64
+	intervals []keyInterval
+	sections  [sectionCount]sectionLayout
+	byteCount uint64
 }
 
 // layoutTable is a table, or what excises have left of one.
@@ -63,8 +63,11 @@ type keyInterval struct {
 	tiers [tierCount]tableStack
 }
 
-func (i keyInterval) countBytes() float64 {
-	return i.tiers[upperTier].byteCount + i.tiers[lowerTier].byteCount
+func (i *keyInterval) countBytes() (byteCount float64) {
+	for _, stack := range i.tiers {
+		byteCount += stack.byteCount
+	}
+	return byteCount
 }
 
 // tableStack is the tables of one tier that overlap an interval.
@@ -80,8 +83,8 @@ type tableStack struct {
 // getReadCost is the depth, unless a chain of tables costs a read more.
 func (s tableStack) getReadCost() float64 { return max(float64(s.depth), float64(s.height)/2) }
 
-type partitionLayout struct {
-	// The partition is tableLayout.intervals[start:end].
+type sectionLayout struct {
+	// The section is tableLayout.intervals[start:end].
 	start, end int
 	// The depth and the height are the highest of those intervals, and byteCount is their sum.
 	tableStack
@@ -110,8 +113,8 @@ func newTableLayout(levels [][]pebble.SSTableInfo) *tableLayout {
 		table.start, table.end = l.findInterval(pair[0]), l.findInterval(pair[1])
 		l.stackTable(table)
 	}
-	for index, p := range partitions {
-		l.partitions[index] = l.measurePartition(p)
+	for index, p := range sections {
+		l.sections[index] = l.measureSection(p)
 	}
 	return l
 }
@@ -136,8 +139,8 @@ func splitAtTierBoundary(table pebble.SSTableInfo) [][2]keyBoundary {
 }
 
 func (l *tableLayout) makeIntervals(tableBounds [][2]keyBoundary) {
-	boundaries := append(make([]keyBoundary, 0, 2*(len(tableBounds)+len(partitions))+1), keyBoundary{key: rowcodec.AllMarkers.Upper})
-	for _, p := range partitions {
+	boundaries := append(make([]keyBoundary, 0, 2*(len(tableBounds)+len(sections))+1), keyBoundary{key: rowcodec.AllMarkers.Upper})
+	for _, p := range sections {
 		boundaries = append(boundaries, keyBoundary{key: p.keys.Lower}, keyBoundary{key: p.keys.Upper})
 	}
 	for _, pair := range tableBounds {
@@ -178,8 +181,8 @@ func (l *tableLayout) stackTable(table *layoutTable) {
 	table.height, l.byteCount = height+1, l.byteCount+table.byteCount
 }
 
-func (l *tableLayout) measurePartition(p partition) partitionLayout {
-	result := partitionLayout{start: l.findInterval(keyBoundary{key: p.keys.Lower}), end: l.findInterval(keyBoundary{key: p.keys.Upper})}
+func (l *tableLayout) measureSection(p section) sectionLayout {
+	result := sectionLayout{start: l.findInterval(keyBoundary{key: p.keys.Lower}), end: l.findInterval(keyBoundary{key: p.keys.Upper})}
 	for index := result.start; index < result.end; index++ {
 		stack := l.intervals[index].tiers[p.tier]
 		result.depth, result.height = max(result.depth, stack.depth), max(result.height, stack.height)
@@ -203,6 +206,21 @@ func (l *tableLayout) findIntervals(keys rowcodec.Bounds) (start, end int) {
 func (l *tableLayout) hasTables(source tier, keys rowcodec.Bounds) bool {
 	start, end := l.findIntervals(keys)
 	return slices.ContainsFunc(l.intervals[start:end], func(interval keyInterval) bool { return interval.tiers[source].depth > 0 })
+}
+
+// hasVersions reports whether source has any table with versions.
+func (l *tableLayout) hasVersions(source tier) bool {
+	return l.sections[getVersionSection(source)].depth > 0
+}
+
+// limitTarget returns the first tier below source that has tables within keys, but none below target.
+func (l *tableLayout) limitTarget(source, target tier, keys rowcodec.Bounds) tier {
+	for next := source + 1; next < target; next++ {
+		if l.hasVersions(next) && l.hasTables(next, keys) {
+			return next
+		}
+	}
+	return target
 }
 
 // findGapBefore returns the lowest index from which source has tables up to index.

@@ -16,7 +16,8 @@ import (
 type tableLookup struct {
 	tables *tableSet
 	// recording may be nil. It can cancel the lookup before a value is copied.
-	recording *Preload
+	recording     *Preload
+	isTierSkipped [tierCount]bool
 	// found is the best row so far with its logical key, or empty.
 	found rowcodec.Row
 	// readWait is the time that the latest findRow spent in reads of files.
@@ -30,11 +31,12 @@ type tableLookup struct {
 func (l *tableLookup) findRow(key []byte) (found rowcodec.Row, err error) {
 	l.found, l.readWait = l.found[:0], 0
 	intervalIndex := l.tables.layout.findKeyInterval(key)
-	if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
-		err = l.searchTier(upperTier, intervalIndex, key)
-	}
-	if err == nil {
-		err = l.searchTier(lowerTier, intervalIndex, key)
+	isVersion := rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion
+	for source := range tierCount {
+		hasKeyspace := source == lowerTier || isVersion && l.tables.layout.hasVersions(source)
+		if err == nil && hasKeyspace && !l.isTierSkipped[source] {
+			err = l.searchTier(source, intervalIndex, key)
+		}
 	}
 	l.readWait += l.lookup.TakeReadWait()
 	if len(l.found) == 0 {

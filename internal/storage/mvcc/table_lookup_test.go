@@ -46,8 +46,9 @@ func TestTableLookupMatchesPebblesIterator(t *testing.T) {
 			}
 			session.Commit()
 			requireNoError(t, store.Flush())
-			for range random.IntN(4) {
-				_, err := store.newMergeStep(tier(random.IntN(int(tierCount))), lowerTier).mergeBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{Start: sampleKey()}))
+			for range random.IntN(2 * int(tierCount)) {
+				source := tier(random.IntN(int(tierCount)))
+				_, err := store.newMergeStep(source, min(source+1+tier(random.IntN(2)), lowerTier)).mergeBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{Start: sampleKey()}))
 				requireNoError(t, err)
 			}
 			for range 40 {

@@ -19,9 +19,11 @@ func (s *Store) prefetchVersions(keys [][]byte) {
 // prefetchVersion selects the latest table that may have the version.
 func (t *tableSet) prefetchVersion(key []byte) {
 	var lookup pointread.Lookup
+	var storedKey []byte
 	intervalIndex := t.layout.findKeyInterval(key)
 	for source := range tierCount {
-		lookup.SetKey(source.appendStoredKey(nil, key), true)
+		storedKey = source.appendStoredKey(storedKey[:0], key)
+		lookup.SetKey(storedKey, true)
 		for _, tableIndex := range t.files.getStack(intervalIndex, source) {
 			if t.files.byIndex[tableIndex].PrefetchRow(&lookup) {
 				return

@@ -61,7 +61,7 @@ func (t *tableSet) newIterator(source tier, keys rowcodec.Bounds) (*tierIterator
 	// Most point reads are of absent keys, so the last level's filters are used until they
 	// outgrow the cache. Loading one then costs far more than the data block that it saves.
 	rowCount := t.store.counters.rowCount.Load()
-	usesAllFilters := source == upperTier || rowCount == nil || *rowCount*tableFilterBytesPerRow <= float64(t.store.options.CacheBytes/2)
+	usesAllFilters := source != lowerTier || rowCount == nil || *rowCount*tableFilterBytesPerRow <= float64(t.store.options.CacheBytes/2)
 	iterator, err := t.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: stored.Lower, UpperBound: stored.Upper, UseL6Filters: usesAllFilters}})
 	if err != nil {
 		return nil, err
@@ -71,14 +71,14 @@ func (t *tableSet) newIterator(source tier, keys rowcodec.Bounds) (*tierIterator
 
 // newPointIterator covers all of a tier's keys that have point reads.
 func (t *tableSet) newPointIterator(source tier) (*tierIterator, error) {
-	if source == upperTier {
+	if source != lowerTier {
 		return t.newIterator(source, rowcodec.AllVersions)
 	}
 	return t.newIterator(source, rowcodec.Bounds{Lower: rowcodec.AllOutcomes.Lower, Upper: rowcodec.AllVersions.Upper})
 }
 
 // ingestTables atomically removes all rows within removed, which is stored keys or
-// empty, and adds tables. The caller holds the ingestion lock.
+// empty, and adds tables. The caller holds installMutex.
 func (s *Store) ingestTables(tables []stagedTable, removed rowcodec.Bounds) (err error) {
 	var paths []string
 	for _, table := range tables {
@@ -151,11 +151,15 @@ func (s *Store) countPinnedTableBytes() uint64 {
 	return s.db.Metrics().Table.ZombieSize
 }
 
-// estimateVersionBytes is estimateTierBytes for both tiers.
-func (s *Store) estimateVersionBytes(keys rowcodec.Bounds) (uint64, error) {
-	upperBytes, upperErr := s.estimateTierBytes(upperTier, keys)
-	lowerBytes, lowerErr := s.estimateTierBytes(lowerTier, keys)
-	return upperBytes + lowerBytes, cmp.Or(upperErr, lowerErr)
+// estimateVersionBytes is estimateTierBytes for all tiers.
+func (s *Store) estimateVersionBytes(keys rowcodec.Bounds) (totalBytes uint64, err error) {
+	for source := range tierCount {
+		if s.getLayout().hasVersions(source) {
+			byteCount, tierErr := s.estimateTierBytes(source, keys)
+			totalBytes, err = totalBytes+byteCount, cmp.Or(err, tierErr)
+		}
+	}
+	return totalBytes, err
 }
 
 // closeDatabase follows the end of all background goroutines.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,12 +97,49 @@ type tableSummary struct {
 	rangeDeletions []rowcodec.Bounds
 }
 
+// tableSummaries has the summaries of the tables of one layout by file name. It is immutable.
+type tableSummaries map[string]tableSummary
+
+// summaryCache has the result of the latest loadSummaries.
+type summaryCache struct {
+	mutex     sync.Mutex
+	layout    *tableLayout
+	summaries tableSummaries
+}
+
+// loadSummaries reads the summaries of new tables. The caller pins the tables of layout, or excludes
+// all merges, because only a merge removes a table.
+func (s *Store) loadSummaries(layout *tableLayout) (summaries tableSummaries, err error) {
+	cache := &s.summaries
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.layout == layout {
+		return cache.summaries, nil
+	}
+	summaries = make(tableSummaries, len(layout.tables))
+	for _, table := range layout.tables {
+		summary, isKnown := cache.summaries[table.fileName]
+		if !isKnown {
+			summary, isKnown = summaries[table.fileName]
+		}
+		if !isKnown {
+			summary, err = readTableSummary(s.pebbleOptions.FS, s.options.FS.PathJoin(s.options.Directory, table.fileName))
+		}
+		if err != nil {
+			return nil, err
+		}
+		summaries[table.fileName] = summary
+	}
+	cache.layout, cache.summaries = layout, summaries
+	return summaries, nil
+}
+
 // estimateCompressionRatio returns the bytes of keys and values per stored byte in the tables of
-// source that overlap keys, and at least 1. It requires the summaries of layout.
-func (s *Store) estimateCompressionRatio(layout *tableLayout, source tier, keys rowcodec.Bounds) float64 {
+// source that overlap keys, and at least 1.
+func (s tableSummaries) estimateCompressionRatio(layout *tableLayout, source tier, keys rowcodec.Bounds) float64 {
 	var rowBytes, storedBytes float64
 	for _, table := range layout.tables {
-		if summary := s.merger.summaries[table.fileName]; layout.overlapsTable(table, source, keys) {
+		if summary := s[table.fileName]; layout.overlapsTable(table, source, keys) {
 			rowBytes += float64(table.byteCount) * float64(summary.rowBytes) / float64(summary.fileBytes)
 			storedBytes += float64(table.byteCount)
 		}

@@ -6,31 +6,42 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-// tier is one of the two stacks of sorted runs in which versions are stored. Pebble
+// tier is one of the stacks of sorted runs in which versions are stored. Pebble
 // can replace only all tables of a key range, so each tier has its own keyspace. All
 // code outside the tables uses logical keys, which are those of the lower tier.
 //
-// Both tiers may have any version of a key. For equal keys, the upper tier has the later write.
+// Any tier may have any version of a key. For equal keys, the tier with the lower number has the
+// later write. So a merge never moves rows past a tier that has tables within its keys.
 type tier int
+
+const middleTierCount = 3
 
 const (
 	// upperTier receives the versions of flushes.
-	upperTier tier = iota
-	// lowerTier receives those of the upper tier, and holds all other keyspaces.
-	lowerTier
-	tierCount
+	upperTier tier = 0
+	// The middle tiers start at firstMiddleTier. Only a large store uses them (merge_policy.go).
+	firstMiddleTier tier = 1
+	// lowerTier has the oldest versions, and all other keyspaces.
+	lowerTier = firstMiddleTier + middleTierCount
+	tierCount = lowerTier + 1
 )
 
-const upperTierOffset = byte(rowcodec.KeyspaceUpperVersion - rowcodec.KeyspaceVersion)
+// keyspacesPerTier is the keyspace of a tier's versions, and the next one, in which their bounds end.
+const keyspacesPerTier = 2
 
-func (t tier) getOther() tier { return lowerTier - t }
+// getKeyspaceOffset is the difference between the first bytes of a stored key and of its logical key.
+func (t tier) getKeyspaceOffset() byte {
+	if t == lowerTier {
+		return 0
+	}
+	return byte(rowcodec.KeyspaceUpperVersion-rowcodec.KeyspaceVersion) + keyspacesPerTier*byte(t)
+}
 
-// appendStoredKey takes a logical key, which for the upper tier is within AllVersions or its end.
+// appendStoredKey takes a logical key, which for all but the lower tier is within AllVersions or its end.
 func (t tier) appendStoredKey(buffer, key []byte) []byte {
 	start := len(buffer)
-	if buffer = append(buffer, key...); t == upperTier {
-		buffer[start] += upperTierOffset
-	}
+	buffer = append(buffer, key...)
+	buffer[start] += t.getKeyspaceOffset()
 	return buffer
 }
 
@@ -39,17 +50,16 @@ func (t tier) makeStoredBounds(keys rowcodec.Bounds) rowcodec.Bounds {
 }
 
 func getTier(storedKey []byte) tier {
-	if rowcodec.Keyspace(storedKey[0]) >= rowcodec.KeyspaceUpperVersion {
-		return upperTier
+	if space := rowcodec.Keyspace(storedKey[0]); space >= rowcodec.KeyspaceUpperVersion {
+		return tier(space-rowcodec.KeyspaceUpperVersion) / keyspacesPerTier
 	}
 	return lowerTier
 }
 
 func appendLogicalKey(buffer, storedKey []byte) []byte {
 	start := len(buffer)
-	if buffer = append(buffer, storedKey...); getTier(storedKey) == upperTier {
-		buffer[start] -= upperTierOffset
-	}
+	buffer = append(buffer, storedKey...)
+	buffer[start] -= getTier(storedKey).getKeyspaceOffset()
 	return buffer
 }
 

@@ -75,7 +75,7 @@ func (v *storeView) iterateBounds(keys rowcodec.Bounds, read func(*mergedIterato
 	}()
 	space := rowcodec.Keyspace(keys.Lower[0])
 	for source := range tierCount {
-		if source == upperTier && space != rowcodec.KeyspaceVersion || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
+		if source != lowerTier && (space != rowcodec.KeyspaceVersion || !v.tables.layout.hasVersions(source)) || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
 			continue
 		}
 		iterator, err := v.tables.newIterator(source, keys)

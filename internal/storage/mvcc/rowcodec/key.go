@@ -43,7 +43,7 @@ const (
 	KeyspaceVersion
 	// KeyspaceChange has the rows of the change feed (change.go), and above them AllMarkers.
 	KeyspaceChange
-	// KeyspaceUpperVersion stores the versions of the upper tier (mvcc/tier.go).
+	// KeyspaceUpperVersion stores the versions of the upper tier. The keyspaces up to 13 belong to the middle tiers (mvcc/tier.go).
 	KeyspaceUpperVersion
 )
 
