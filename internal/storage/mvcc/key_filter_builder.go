@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
@@ -30,6 +32,8 @@ const (
 	// notice. It takes a quarter once that filter has urgentKeysPerWord, as in a bulk load.
 	replacementSleepFactor, urgentSleepFactor = 15, 3
 	urgentKeysPerWord                         = 5
+	// restartThreadCount threads load the filter of a store that has none.
+	restartThreadCount = 4
 )
 
 // filterBuilder is the state of maintainKeyFilter.
@@ -38,6 +42,9 @@ type filterBuilder struct {
 	mutex sync.Mutex
 	// logStart is the sequence number from which the key log covers all prefixes, or zero.
 	logStart uint64
+	// saved is the latest saved filter. attemptedSequence is its sequence, or that of a later one that could not be written.
+	saved             savedFilter
+	attemptedSequence uint64
 	// isBuilding is guarded by Store.flushMutex.
 	isBuilding bool
 	// flushedHashes are those that flushes have passed to the running build, and it has yet to add.
@@ -84,7 +91,11 @@ func (s *Store) maintainKeyFilter() {
 		return
 	}
 	defer s.filterBuilder.mutex.Unlock()
-	if err := s.buildKeyFilterIfDue(); !errors.Is(err, errCanceled) {
+	err := s.buildKeyFilterIfDue()
+	if err == nil {
+		err = s.saveKeyFilterIfDue()
+	}
+	if !errors.Is(err, errCanceled) {
 		_ = s.latch.RecordError(err)
 	}
 }
@@ -104,7 +115,7 @@ func (s *Store) buildKeyFilterIfDue() error {
 	case logStart == 0:
 		return s.buildKeyFilter(float64(s.getLayout().byteCount/storedBytesPerKey), s.rewriteKeyLog)
 	case current == nil:
-		return s.buildKeyFilter(hashCount, s.readKeyLog)
+		return s.loadKeyFilter(hashCount)
 	case rowCount != nil && hashCount > maxHashesPerRow**rowCount+float64(s.options.MemtableBytes/minFilterDivisor):
 		return s.buildKeyFilter(*rowCount, s.rewriteKeyLog)
 	}
@@ -129,9 +140,41 @@ func (s *Store) getFilterSleepFactor() time.Duration {
 	return replacementSleepFactor
 }
 
-// buildKeyFilter takes a function that adds the prefixes that Pebble has. Flushes add the later ones.
+// loadKeyFilter follows Open. It starts from the saved filter if there is one, and is not paced.
+func (s *Store) loadKeyFilter(hashCount float64) error {
+	filter, start := s.readSavedFilter(), s.filterBuilder.logStart
+	if filter == nil {
+		filter = newKeyFilter(s.getFilterWordCount(hashCount))
+	} else {
+		start, s.filterBuilder.attemptedSequence = max(start, s.filterBuilder.saved.sequence), s.filterBuilder.saved.sequence
+	}
+	// The simulation must not depend on goroutines.
+	threadCount := uint64(restartThreadCount)
+	if s.options.MergesSynchronously {
+		threadCount = 1
+	}
+	filter.isShared = true
+	return s.completeKeyFilter(filter, func(filter *keyFilter, pace *pacer) error {
+		var others errgroup.Group
+		rest := makeKeyLogBounds(start)
+		rowCount := s.keyLog.nextSequence.Load() - start
+		for index := uint64(1); index < threadCount; index++ {
+			part, partPace := rowcodec.Bounds{Lower: rest.Lower, Upper: makeKeyLogKey(start + rowCount*index/threadCount)}, *pace
+			others.Go(func() error { return s.readKeyLogRows(filter, &partPace, part) })
+			rest.Lower = part.Upper
+		}
+		return cmp.Or(s.readKeyLogRows(filter, pace, rest), others.Wait())
+	})
+}
+
+// buildKeyFilter is completeKeyFilter for a new filter.
 func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer) error) error {
-	next, pace := newKeyFilter(s.getFilterWordCount(keyCount)), &pacer{getSleepFactor: s.getFilterSleepFactor}
+	return s.completeKeyFilter(newKeyFilter(s.getFilterWordCount(keyCount)), addKeys)
+}
+
+// completeKeyFilter takes a function that adds the prefixes that Pebble has. Flushes add the later ones.
+func (s *Store) completeKeyFilter(next *keyFilter, addKeys func(*keyFilter, *pacer) error) error {
+	pace := &pacer{getSleepFactor: s.getFilterSleepFactor}
 	s.flushMutex.Lock()
 	s.filterBuilder.isBuilding = true
 	s.flushMutex.Unlock()
@@ -145,9 +188,13 @@ func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer
 	return err
 }
 
-func (s *Store) readKeyLog(filter *keyFilter, pace *pacer) (err error) {
+func (s *Store) readKeyLog(filter *keyFilter, pace *pacer) error {
+	return s.readKeyLogRows(filter, pace, makeKeyLogBounds(s.filterBuilder.logStart))
+}
+
+func (s *Store) readKeyLogRows(filter *keyFilter, pace *pacer, keys rowcodec.Bounds) (err error) {
 	addHashes := func(hashes []filterHash) { filter.addHashes(hashes) }
-	for keys := makeKeyLogBounds(s.filterBuilder.logStart); !keys.IsEmpty() && err == nil; {
+	for !keys.IsEmpty() && err == nil {
 		keys.Lower, err = s.visitPrefixes(s.openView(), s.iterateKeyLog, keys, func(_, value []byte) error {
 			s.filterBuilder.addFlushedHashes(filter)
 			pace.sleepIfDue()

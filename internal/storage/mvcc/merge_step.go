@@ -310,11 +310,7 @@ func (s *Store) appendHorizonsTable(tables []stagedTable) ([]stagedTable, error)
 	if horizons == s.merger.durableHorizons {
 		return tables, nil
 	}
-	writer, err := s.createTable(lowerTier, nil)
-	if err != nil {
-		return nil, err
-	}
-	table, err := writer.finishTable(writer.putRow(mergedHorizonsKey, codec.Append(nil, &horizons)))
+	table, err := s.writeRowTable(mergedHorizonsKey, codec.Append(nil, &horizons))
 	s.merger.durableHorizons = horizons
 	return append(tables, table), err
 }

@@ -150,5 +150,6 @@ func (s *Store) SetSpaceUrgent(isUrgent bool) {
 	s.fs.SetSpaceUrgent(isUrgent)
 	if wasUrgent := s.isSpaceUrgent.Swap(isUrgent); (isUrgent || wasUrgent) && !s.options.MergesSynchronously {
 		s.mergeTask.requestRun()
+		s.filterTask.requestRun()
 	}
 }

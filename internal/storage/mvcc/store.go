@@ -198,7 +198,7 @@ func (s *Store) loadFormatRows() error {
 	if err := s.checkFormatVersion(); err != nil {
 		return err
 	}
-	return cmp.Or(s.loadHorizons(), s.loadNewestFlushed(), s.openKeyLog())
+	return cmp.Or(s.loadHorizons(), s.loadNewestFlushed(), s.openKeyLog(), s.openSavedFilter())
 }
 
 // Close releases the store without starting a flush. It returns the store's

@@ -53,6 +53,15 @@ func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tab
 	return w, nil
 }
 
+// writeRowTable returns a table of the lower tier with one row.
+func (s *Store) writeRowTable(key, value []byte) (stagedTable, error) {
+	writer, err := s.createTable(lowerTier, nil)
+	if err != nil {
+		return stagedTable{}, err
+	}
+	return writer.finishTable(writer.putRow(key, value))
+}
+
 // convertKey returns the stored key, which is valid until the next call.
 func (w *tableWriter) convertKey(key []byte) []byte {
 	if w.tier == lowerTier {

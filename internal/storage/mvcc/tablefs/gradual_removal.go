@@ -2,6 +2,7 @@ package tablefs
 
 import (
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,9 @@ type unlinkedTable struct {
 // Remove implements vfs.FS.
 func (fs *gradualRemovalFS) Remove(path string) error {
 	// Pebble removes the staged name of a table that it has linked.
-	if fs.FS != vfs.Default || !IsTableName(path) || IsStagedName(fs.PathBase(path)) {
+	name := fs.PathBase(path)
+	isLarge := IsTableName(name) && !IsStagedName(name) || strings.HasPrefix(name, KeyFilterPrefix)
+	if fs.FS != vfs.Default || !isLarge {
 		return fs.FS.Remove(path)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)

@@ -17,6 +17,8 @@ const (
 	TableSuffix = ".sst"
 	// StagedTablePrefix starts the name of a table until Pebble has ingested it.
 	StagedTablePrefix = "staged-"
+	// KeyFilterPrefix starts the name of a saved key filter.
+	KeyFilterPrefix = "key-filter-"
 	// PieceBytes is the unit in which a whole table is written or read.
 	PieceBytes    = 128 << 10
 	MaxOpenTables = 32 << 10
