@@ -87,6 +87,7 @@ func (s *Server) getStoreOptions() mvcc.Options {
 		TableFilterBytes:    memory.tableFilterBytes,
 		VersionCacheBytes:   memory.versionCacheBytes,
 		KeyFilterBytes:      memory.keyFilterBytes,
+		PageCacheBytes:      s.config.MemoryBytes / 2,
 		MemtableBytes:       memory.memtableBytes,
 		DisablesCompression: s.config.DisablesCompression,
 		Logger:              s.config.Logger,

@@ -65,7 +65,7 @@ func (h *Host) planReads(preload *mvcc.Preload, request wire.Message, state *gro
 			h.session.PlanGet(preload, key, at)
 		}
 	case *wire.Validate:
-		h.planValidation(preload, request.Spans, request.From)
+		h.session.PlanValidation(preload, request.Spans, request.From)
 	case *wire.Scan:
 		span, hasKeys := state.SkipDeletedKeys(request.Span, request.Timestamp, request.Reverse)
 		if !hasKeys {
@@ -90,15 +90,5 @@ func (h *Host) planPrepare(preload *mvcc.Preload, prepare *wire.Prepare) {
 			h.session.PlanGet(preload, write.Key, hlc.MaxTimestamp)
 		}
 	}
-	h.planValidation(preload, kv.CloneSpans(prepare.ReadSpans), prepare.ReadTimestamp)
-}
-
-func (h *Host) planValidation(preload *mvcc.Preload, spans []kv.Span, after hlc.Timestamp) {
-	if len(spans) > 0 {
-		h.session.PlanRead(preload, func(session *mvcc.Session) {
-			for _, span := range spans {
-				session.FindNewerKey(mvcc.MakeUnlimitedPiece(), span, after)
-			}
-		})
-	}
+	h.session.PlanValidation(preload, prepare.ReadSpans, prepare.ReadTimestamp)
 }

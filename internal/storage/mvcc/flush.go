@@ -79,6 +79,8 @@ func (s *Store) ingestFlush(buffer *writebuffer.Buffer, tables []stagedTable) er
 	tables = append(tables, deletions...)
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
+	s.flushGeneration.Add(1)
+	defer s.flushGeneration.Add(1)
 	s.counters.flushedBytes.Add(sumFileBytes(tables))
 	return s.ingestTables(tables, rowcodec.Bounds{})
 }

@@ -22,15 +22,15 @@ const (
 type storeShape struct {
 	name                     string
 	storedBytes, memoryBytes int
-	// runsPerTier is the mean depth of each tier in a steady state.
-	runsPerTier int
+	// runCounts is the mean depth of each tier in BenchmarkLargeStoreWrites, rounded.
+	runCounts [tierCount]int
 	// The benchmarks divide the data and the memory by these.
 	readScale, writeScale int
 }
 
 var storeShapes = []storeShape{
-	{name: "100GB", storedBytes: 100e9, memoryBytes: 16 << 30, runsPerTier: 10, readScale: 64, writeScale: 256},
-	{name: "1TB", storedBytes: 1e12, memoryBytes: 32 << 30, runsPerTier: 14, readScale: 512, writeScale: 2048},
+	{name: "100GB", storedBytes: 100e9, memoryBytes: 16 << 30, runCounts: [tierCount]int{6, 3, 2, 0, 3}, readScale: 64, writeScale: 256},
+	{name: "1TB", storedBytes: 1e12, memoryBytes: 32 << 30, runCounts: [tierCount]int{7, 3, 2, 3, 3}, readScale: 512, writeScale: 2048},
 }
 
 // ledgerTable is a kind of row of a scaledLedger.

@@ -19,7 +19,7 @@ import (
 // tableReadMeter counts the reads of tables.
 type tableReadMeter struct {
 	vfs.FS
-	readCount, readBytes atomic.Int64
+	readCount, readBytes, prefetchCount atomic.Int64
 }
 
 type meteredTable struct {
@@ -41,6 +41,11 @@ func (t meteredTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	return t.File.ReadAt(buffer, offset)
 }
 
+func (t meteredTable) Prefetch(offset, length int64) error {
+	t.meter.prefetchCount.Add(1)
+	return t.File.Prefetch(offset, length)
+}
+
 // largeReadBenchmark is a part of the keys of a large store, with all of its runs, and with tables and blocks of full size.
 type largeReadBenchmark struct {
 	*scaledLedger
@@ -51,33 +56,44 @@ type largeReadBenchmark struct {
 	session   *Session
 }
 
-// buildStore writes one old run with most rows, and then the later runs of both tiers.
+// buildStore writes one old run with the remaining rows, and then the later runs of all tiers.
 func (l *largeReadBenchmark) buildStore(b *testing.B) {
-	store := openStoreWithoutMerges(b, Options{Directory: l.directory, MemtableBytes: memtableBytes})
+	store := openStoreWithoutMerges(b, Options{Directory: l.directory, MemtableBytes: memtableBytes, KeyFilterBytes: int64(l.shape.memoryBytes / 4 / l.scale)})
 	session := store.NewSession()
 	writeRun := func(target tier, transferCount int) {
 		l.writeTransfers(session, transferCount, false)
 		requireNoError(b, store.Flush())
-		if target == lowerTier {
-			mergeIntoLowerTier(b, store, upperTier)
+		if target != upperTier {
+			mergeIntoTier(b, store, upperTier, target)
 		}
 	}
-	runCount, upperRunTransfers := l.shape.runsPerTier, nodeTransfersPerFlush/l.scale
-	lowerRunTransfers := 2 * runCount * upperRunTransfers
-	l.createAccounts(session, 0, len(l.balanceTimestamps))
-	writeRun(lowerTier, l.shape.storedBytes/storedBytesPerTransfer/l.scale-runCount*lowerRunTransfers)
-	for range runCount - 1 {
-		writeRun(lowerTier, lowerRunTransfers)
+	var runTransfers [tierCount]int
+	runCounts, oldTransfers := l.shape.runCounts, l.shape.storedBytes/storedBytesPerTransfer/l.scale
+	runCounts[lowerTier]--
+	nextRunTransfers := nodeTransfersPerFlush / l.scale
+	for source := range tierCount {
+		runTransfers[source] = nextRunTransfers
+		oldTransfers -= runCounts[source] * nextRunTransfers
+		if runCounts[source] > 0 {
+			nextRunTransfers *= int(tierPlan{}.getTargetDepth(getVersionSection(source)))
+		}
 	}
-	for range runCount {
-		writeRun(upperTier, upperRunTransfers)
+	l.createAccounts(session, 0, len(l.balanceTimestamps))
+	writeRun(lowerTier, oldTransfers)
+	for source := lowerTier; source >= upperTier; source-- {
+		if source == firstMiddleTier {
+			saveKeyFilter(b, store)
+		}
+		for range runCounts[source] {
+			writeRun(source, runTransfers[source])
+		}
 	}
 	session.Close()
 	requireNoError(b, store.Close())
 }
 
 func (l *largeReadBenchmark) evictPageCache(b *testing.B) {
-	paths, err := filepath.Glob(filepath.Join(l.directory, "*"+tablefs.TableSuffix))
+	paths, err := filepath.Glob(filepath.Join(l.directory, "*"))
 	requireNoError(b, err)
 	for _, path := range paths {
 		file, err := vfs.Default.Open(path)
@@ -97,7 +113,7 @@ func (l *largeReadBenchmark) restartStore(b *testing.B) {
 	l.store = newStore(Options{
 		Directory: l.directory, FS: l.meter, MemtableBytes: uint64(memtableBytes / l.scale),
 		CacheBytes: int64(l.shape.memoryBytes / 16 / l.scale), TableFilterBytes: int64(l.shape.memoryBytes / 8 / l.scale),
-		KeyFilterBytes: int64(l.shape.memoryBytes / 4 / l.scale),
+		KeyFilterBytes: int64(l.shape.memoryBytes / 4 / l.scale), PageCacheBytes: uint64(l.shape.memoryBytes / 2 / l.scale),
 	})
 	l.store.mergeTask.run = func() {}
 	l.store.versionCache = newVersionCache(0) // Every balance is cold.

@@ -10,6 +10,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
+// The samples of all tables share Options.CacheBytes divided by offsetSampleDivisor, but at least minOffsetSampleBytes.
+const (
+	offsetSampleDivisor  = 4
+	minOffsetSampleBytes = 4 << 20
+)
+
 // offsetSamples answers the frequent estimates of range sizes from memory. Pebble's estimate
 // reads and decodes the properties of every table that it consults.
 type offsetSamples struct {
@@ -28,6 +34,7 @@ func (s *Store) sampleVersionBytes(keys rowcodec.Bounds) (byteCount uint64, err 
 	defer tables.unpinTables()
 	layout := tables.layout
 	samples.retainFiles(layout)
+	maxSampleBytes := int(max(s.options.CacheBytes/offsetSampleDivisor, minOffsetSampleBytes)) / max(len(layout.tables), 1)
 	start, end := layout.findInterval(keyBoundary{key: keys.Lower, isAfter: true}), layout.findInterval(keyBoundary{key: keys.Upper})
 	for _, table := range layout.tables {
 		if table.end < start || table.start >= end {
@@ -35,7 +42,7 @@ func (s *Store) sampleVersionBytes(keys rowcodec.Bounds) (byteCount uint64, err 
 		}
 		sample := samples.byFileName[table.fileName]
 		if sample == nil {
-			if sample, err = readOffsetSample(s.pebbleOptions.FS, s.options.FS.PathJoin(s.options.Directory, table.fileName)); err != nil {
+			if sample, err = readOffsetSample(s.pebbleOptions.FS, s.options.FS.PathJoin(s.options.Directory, table.fileName), maxSampleBytes); err != nil {
 				return 0, err
 			}
 			samples.byFileName[table.fileName] = sample
@@ -58,9 +65,9 @@ func (o *offsetSamples) retainFiles(layout *tableLayout) {
 	o.byFileName, o.layout = retained, layout
 }
 
-func readOffsetSample(fs vfs.FS, path string) (sample *tablefs.OffsetSample, err error) {
+func readOffsetSample(fs vfs.FS, path string, maxBytes int) (sample *tablefs.OffsetSample, err error) {
 	err = tablefs.UseTableReader(fs, path, func(reader *sstable.Reader, _ int64) (err error) {
-		sample, err = tablefs.ReadOffsetSample(reader)
+		sample, err = tablefs.ReadOffsetSample(reader, maxBytes)
 		return err
 	})
 	return sample, err

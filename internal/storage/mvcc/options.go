@@ -36,13 +36,16 @@ type Options struct {
 	FS vfs.FS
 	// MaxClusterVersion is the highest version whose stores may be opened; 0 is that of the binary.
 	MaxClusterVersion clusterversion.Version
-	// CacheBytes limits the block cache; 0 is 256 MiB. VersionCacheBytes limits the
+	// CacheBytes limits the block cache, and also the tables' checksum lists; 0 is 256 MiB.
+	// VersionCacheBytes limits the
 	// version cache; 0 is a quarter of CacheBytes. Both grow on use.
 	CacheBytes, VersionCacheBytes int64
 	// KeyFilterBytes limits the key filter, which grows on use; 0 is half of CacheBytes.
 	KeyFilterBytes int64
 	// TableFilterBytes limits the pages of the tables' filters, which grow on use; 0 is CacheBytes.
 	TableFilterBytes int64
+	// PageCacheBytes is the size of the tables from which any read of one is expected to wait for the disk; 0 is unlimited.
+	PageCacheBytes uint64
 	// MemtableBytes is the size at which the write buffer is flushed; 0 is 32 MiB.
 	// It grows on use. A slow disk lets the buffers reach 4 times as much.
 	MemtableBytes uint64
@@ -83,6 +86,7 @@ func (o Options) applyDefaults() Options {
 	o.VersionCacheBytes = cmp.Or(o.VersionCacheBytes, o.CacheBytes/versionCacheDivisor)
 	o.KeyFilterBytes = cmp.Or(o.KeyFilterBytes, o.CacheBytes/keyFilterDivisor)
 	o.TableFilterBytes = cmp.Or(o.TableFilterBytes, o.CacheBytes)
+	o.PageCacheBytes = cmp.Or(o.PageCacheBytes, math.MaxUint64)
 	o.MemtableBytes = max(cmp.Or(o.MemtableBytes, defaultMemtableBytes), minMemtableBytes)
 	o.LargeStoreBytes = cmp.Or(o.LargeStoreBytes, o.MemtableBytes*buffersPerLargeStore)
 	o.OutcomePeriod = max(cmp.Or(o.OutcomePeriod, time.Minute), minOutcomePeriod)

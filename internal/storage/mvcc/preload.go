@@ -6,6 +6,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
@@ -67,17 +68,24 @@ type Preload struct {
 	// keys are Pebble keys of versions.
 	keys  [][]byte
 	reads []func(*Session)
-	// rows holds the results of Session.seekTables for tables, which it does not pin.
-	rows     map[string]rowcodec.Row
-	tables   *tableSet
-	rowBytes int
+	// rows holds the results of Session.seekTables for the tables of flushGeneration.
+	rows            map[string]rowcodec.Row
+	flushGeneration uint64
+	rowBytes        int
+	scans           []recordedScan
+	scanBytes       int
 }
 
 // NeedsPreloads reports whether reads of flushed rows are likely to wait for the disk. It is false
 // at maxPendingPreloads, so the loop then waits itself, and takes requests only as fast as the disk reads.
 func (s *Session) NeedsPreloads() bool {
-	return s.store.readWait.isSlow.Load() && s.store.pendingPreloadCount.Load() < maxPendingPreloads || s.store.options.ForcesPreloads
+	isCold := s.store.readWait.isSlow.Load() || s.store.exceedsPageCache()
+	return isCold && s.store.pendingPreloadCount.Load() < maxPendingPreloads || s.store.options.ForcesPreloads
 }
+
+// exceedsPageCache does not depend on the recent waits. Their mean is low whenever the busy
+// keys are in memory, although each other key would stop the event loop.
+func (s *Store) exceedsPageCache() bool { return s.getLayout().byteCount > s.options.PageCacheBytes }
 
 // PlanGet adds a Get to preload, unless memory has its result.
 func (s *Session) PlanGet(preload *Preload, key []byte, at hlc.Timestamp) {
@@ -89,7 +97,27 @@ func (s *Session) PlanGet(preload *Preload, key []byte, at hlc.Timestamp) {
 	}
 }
 
-// PlanRead adds any other read to preload. Its blocks then wait in the cache.
+// PlanValidation adds the reads of FindNewerKey to preload. It keeps no reference to spans.
+func (s *Session) PlanValidation(preload *Preload, spans []kv.Span, after hlc.Timestamp) {
+	var scanned []kv.Span
+	for _, span := range spans {
+		if isPointSpan(span) {
+			s.PlanGet(preload, span.Start, hlc.MaxTimestamp)
+		} else {
+			scanned = append(scanned, span)
+		}
+	}
+	if len(scanned) > 0 {
+		cloned := kv.CloneSpans(scanned)
+		s.PlanRead(preload, func(session *Session) {
+			for _, span := range cloned {
+				session.FindNewerKey(MakeUnlimitedPiece(), span, after)
+			}
+		})
+	}
+}
+
+// PlanRead adds any other read to preload. Its scans are recorded, and its other blocks wait in the caches.
 func (s *Session) PlanRead(preload *Preload, read func(*Session)) {
 	preload.store, preload.reads = s.store, append(preload.reads, read)
 }
@@ -105,7 +133,7 @@ func (p *Preload) Run() {
 	defer func() { <-p.store.preloadSlots }()
 	session := p.store.NewSession()
 	defer session.Close()
-	p.rows, p.tables = make(map[string]rowcodec.Row, len(p.keys)), p.store.tables.Load()
+	p.rows, p.flushGeneration = make(map[string]rowcodec.Row, len(p.keys)), p.store.flushGeneration.Load()
 	session.recording = p
 	for index := 0; index < len(p.keys) && !p.isCancelled && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
 		if index%maxPrefetchedKeyCount == 0 {
@@ -114,7 +142,7 @@ func (p *Preload) Run() {
 		session.isPrefetched = index%maxPrefetchedKeyCount != 0
 		session.findRow(p.keys[index])
 	}
-	session.recording, session.isPrefetched = nil, false
+	session.recording, session.isPrefetched, session.scanRecorder = nil, false, p
 	for _, read := range p.reads {
 		read(session)
 	}
@@ -136,9 +164,9 @@ func (p *Preload) recordRow(key []byte, found rowcodec.Row) {
 // UsePreload lets the session's reads take rows from a finished preload, or from none.
 func (s *Session) UsePreload(preload *Preload) { s.preload = preload }
 
-// findPreloadedRow is valid for as long as an iterator of the same age would be.
+// findPreloadedRow is valid until the next flush. Merges drop only what no valid read selects.
 func (s *Session) findPreloadedRow(key []byte) (found rowcodec.Row, isKnown bool) {
-	if s.preload != nil && s.preload.tables == s.store.tables.Load() {
+	if s.preload != nil && s.preload.flushGeneration%2 == 0 && s.preload.flushGeneration == s.store.flushGeneration.Load() {
 		found, isKnown = s.preload.rows[string(key)]
 	}
 	return found, isKnown

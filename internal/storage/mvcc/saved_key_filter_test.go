@@ -27,7 +27,7 @@ func listFilterFiles(t *testing.T, fs vfs.FS) (paths []string) {
 	return paths
 }
 
-func saveKeyFilter(t *testing.T, store *Store) {
+func saveKeyFilter(t testReporter, store *Store) {
 	store.filterBuilder.mutex.Lock()
 	defer store.filterBuilder.mutex.Unlock()
 	requireNoError(t, store.saveKeyFilter(store.keyFilter.Load()))

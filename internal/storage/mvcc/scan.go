@@ -47,6 +47,10 @@ func (s *Session) Scan(span kv.Span, at hlc.Timestamp, reverse bool, visit func(
 
 // ScanPiece is Scan within the bound of piece.
 func (s *Session) ScanPiece(piece *Piece, span kv.Span, at hlc.Timestamp, reverse bool, visit func(key []byte, version kv.Version) (more bool)) {
+	// Prefetches hide the disk's latency from the monitor, so only a store that ignores it uses them.
+	if s.scanRecorder != nil && s.store.exceedsPageCache() && !span.IsEmpty() {
+		s.store.prefetchScan(span, reverse)
+	}
 	s.iterateVersions(span, func(iterator *mergedIterator) error { return scanVersions(iterator, piece, at, reverse, visit) })
 }
 
@@ -84,14 +88,19 @@ func isPointSpan(span kv.Span) bool {
 
 func (s *Session) iterateVersions(span kv.Span, read func(*mergedIterator) error) {
 	s.commitWrites()
-	if !span.IsEmpty() {
-		view := s.store.openView()
-		defer view.closeView()
-		s.store.latch.PanicOnError(view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span), func(iterator *mergedIterator) error {
-			defer s.store.readWait.observeScan(iterator.tiers)
-			return read(iterator)
-		}))
+	if span.IsEmpty() {
+		return
 	}
+	view, keys := s.store.openView(), rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span)
+	defer view.closeView()
+	if cursor := s.newScanCursor(view, keys); cursor != nil {
+		s.store.latch.PanicOnError(s.iterateWithCursor(cursor, read))
+		return
+	}
+	s.store.latch.PanicOnError(view.iterateBounds(keys, func(iterator *mergedIterator) error {
+		defer s.store.readWait.observeScan(iterator.tiers)
+		return read(iterator)
+	}))
 }
 
 // readVersion decodes the iterator's row. The caller owns its Value.

@@ -37,6 +37,8 @@ type Session struct {
 	filterNegativeCount uint64
 	// recording receives the rows that are read from Pebble, and preload supplies them.
 	recording, preload *Preload
+	// scanRecorder is recording for scans.
+	scanRecorder *Preload
 }
 
 // NewSession returns a session, which must be closed before the store.

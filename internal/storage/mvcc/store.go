@@ -45,7 +45,9 @@ type Store struct {
 	ingestionLocks   ingestionLocks
 	// installMutex serializes the changes of Pebble's tables. It is taken after any ingestionLock.
 	installMutex sync.Mutex
-	summaries    summaryCache
+	// flushGeneration is odd while a flush is being ingested, and so changes before its rows become visible in the tables.
+	flushGeneration atomic.Uint64
+	summaries       summaryCache
 	// partitionBoundaries is nil until a Collection of a large store has published its spans.
 	partitionBoundaries atomic.Pointer[partitionBoundaries]
 	// tableBytes is the size at which a table ends.
@@ -114,7 +116,7 @@ func newStore(options Options) *Store {
 		tableBytes:     int(min(options.MemtableBytes/tablesPerBuffer, maxTableBytes)),
 		versionCache:   newVersionCache(options.VersionCacheBytes),
 	}
-	s.fs = tablefs.New(options.FS, s.latch, options.KeepsObsoleteTables)
+	s.fs = tablefs.New(options.FS, s.latch, options.KeepsObsoleteTables, int(options.CacheBytes))
 	s.pebbleOptions = makePebbleOptions(s.options, s.repairer.WrapFS(s.fs), s.latch)
 	s.buffers.Store(&writebuffer.Set{Active: writebuffer.New(s.pool, options.MemtableBytes)})
 	s.horizons.current.Store(&Horizons{})

@@ -1,6 +1,9 @@
 package mvcc
 
 import (
+	"cmp"
+	"errors"
+
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
@@ -67,28 +70,42 @@ func (v *storeView) copyBuffers(spans []rowcodec.Bounds) {
 // iterateBounds passes a new iterator to read and closes it, also on a panic. keys are
 // either all versions or none. An error of read or of the iterator fails the store.
 func (v *storeView) iterateBounds(keys rowcodec.Bounds, read func(*mergedIterator) error) (err error) {
-	tiers := make([]*tierIterator, 0, tierCount)
-	defer func() {
-		for _, iterator := range tiers {
-			err = v.latch.RecordError(iterator.Close())
-		}
-	}()
-	space := rowcodec.Keyspace(keys.Lower[0])
-	for source := range tierCount {
-		if source != lowerTier && (space != rowcodec.KeyspaceVersion || !v.tables.layout.hasVersions(source)) || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
-			continue
-		}
-		iterator, err := v.tables.newIterator(source, keys)
-		if err != nil {
-			return v.latch.RecordError(err)
-		}
-		tiers = append(tiers, iterator)
+	iterator, err := v.openIterator(v.buffers, keys)
+	if err != nil {
+		return v.latch.RecordError(err)
 	}
-	iterator := &mergedIterator{writebuffer.MakeIterator(v.buffers, keys), tiers}
-	for _, tier := range tiers {
-		iterator.AddTables(tier)
-	}
+	defer func() { err = v.latch.RecordError(iterator.closeTiers()) }()
+	return v.runRead(iterator, read)
+}
+
+func (v *storeView) runRead(iterator *mergedIterator, read func(*mergedIterator) error) error {
 	readErr := read(iterator)
 	_ = v.latch.RecordError(iterator.Error())
 	return v.latch.RecordError(readErr)
+}
+
+// openIterator merges buffers with the view's tables. closeTiers must follow, unless there is an error.
+func (v *storeView) openIterator(buffers []writebuffer.View, keys rowcodec.Bounds) (*mergedIterator, error) {
+	iterator := &mergedIterator{writebuffer.MakeIterator(buffers, keys), make([]*tierIterator, 0, tierCount)}
+	space := rowcodec.Keyspace(keys.Lower[0])
+	for source := range tierCount {
+		hasKeyspace := source == lowerTier || space == rowcodec.KeyspaceVersion && v.tables.layout.hasVersions(source)
+		if !hasKeyspace || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
+			continue
+		}
+		tables, err := v.tables.newIterator(source, keys)
+		if err != nil {
+			return nil, errors.Join(err, iterator.closeTiers())
+		}
+		iterator.tiers = append(iterator.tiers, tables)
+		iterator.AddTables(tables)
+	}
+	return iterator, nil
+}
+
+func (m *mergedIterator) closeTiers() (err error) {
+	for _, tables := range m.tiers {
+		err = cmp.Or(err, tables.Close())
+	}
+	return err
 }

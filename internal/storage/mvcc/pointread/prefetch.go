@@ -24,6 +24,14 @@ func (f *tableFile) prefetchBlocks(key []byte) {
 	}
 }
 
+// PrefetchBlocks calls prefetchBlocks whether or not the table has key.
+func (t *Table) PrefetchBlocks(key []byte) {
+	file, err := t.getFile()
+	if err == nil {
+		file.prefetchBlocks(key)
+	}
+}
+
 // PrefetchRow calls prefetchBlocks if the table may have a result for lookup.
 func (t *Table) PrefetchRow(lookup *Lookup) (mayHaveRow bool) {
 	file, err := t.selectFile(lookup)

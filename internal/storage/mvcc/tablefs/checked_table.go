@@ -1,9 +1,11 @@
 package tablefs
 
 import (
+	"container/list"
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,36 +15,80 @@ import (
 // CheckedTable compares each block that it reads with the table's checksum list.
 type CheckedTable struct {
 	vfs.File
-	path string
-	list ChecksumList
+	path            string
+	tableBytes      int64
+	hasChecksumList bool
+	// list is nil while cache has evicted it. element is the table's entry there.
+	list         atomic.Pointer[ChecksumList]
+	isReferenced atomic.Bool
+	cache        *checksumCache
+	element      *list.Element
 }
 
 // NewCheckedTable checks the footer and the checksum list. The error is a *TableError, and leaves file open.
 func NewCheckedTable(file vfs.File, path string) (*CheckedTable, error) {
-	table := &CheckedTable{File: file, path: path}
+	return newCachedTable(file, path, &checksumCache{})
+}
+
+func newCachedTable(file vfs.File, path string, cache *checksumCache) (*CheckedTable, error) {
 	info, err := file.Stat()
-	if err == nil {
-		table.list, err = readChecksumList(file, info.Size(), path)
-	}
 	if err != nil {
 		return nil, NewTableError(path, err)
+	}
+	checksums, err := readChecksumList(file, info.Size(), path)
+	if err != nil {
+		return nil, NewTableError(path, err)
+	}
+	table := &CheckedTable{File: file, path: path, tableBytes: info.Size(), hasChecksumList: checksums != nil, cache: cache}
+	if table.hasChecksumList {
+		cache.insertList(table, checksums)
 	}
 	return table, nil
 }
 
 // HasChecksumList is false for a table that was written below store format 5.
-func (t *CheckedTable) HasChecksumList() bool { return t.list != nil }
+func (t *CheckedTable) HasChecksumList() bool { return t.hasChecksumList }
+
+// loadChecksumList returns nil only if HasChecksumList is false.
+func (t *CheckedTable) loadChecksumList() (ChecksumList, error) {
+	if !t.hasChecksumList {
+		return nil, nil
+	}
+	if cached := t.list.Load(); cached != nil {
+		if !t.isReferenced.Load() {
+			t.isReferenced.Store(true)
+		}
+		return *cached, nil
+	}
+	checksums, err := readChecksumList(t.File, t.tableBytes, t.path)
+	if err != nil {
+		return nil, err
+	} else if checksums == nil {
+		return nil, fmt.Errorf("%w: the footer no longer follows a checksum list", rowcodec.ErrCorrupt)
+	}
+	t.cache.insertList(t, checksums)
+	return checksums, nil
+}
 
 // ReadAt implements io.ReaderAt. The error is a *TableError.
 func (t *CheckedTable) ReadAt(buffer []byte, offset int64) (int, error) {
-	err := ReadFullAt(t.File, buffer, offset)
+	checksums, err := t.loadChecksumList()
 	if err == nil {
-		err = t.list.checkBlocks(buffer, offset)
+		err = ReadFullAt(t.File, buffer, offset)
+	}
+	if err == nil {
+		err = checksums.checkBlocks(buffer, offset)
 	}
 	if err != nil {
 		return 0, NewTableError(t.path, err)
 	}
 	return len(buffer), nil
+}
+
+// Close implements vfs.File.
+func (t *CheckedTable) Close() error {
+	t.cache.removeList(t)
+	return t.File.Close()
 }
 
 // ReadFullAt fills buffer. The error matches ErrCorrupt if the file ends before that.

@@ -2,9 +2,7 @@ package tablefs
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -14,13 +12,8 @@ import (
 )
 
 func FuzzOverwrittenTableIsCorruptOrUnchanged(f *testing.F) {
-	content, checksummer := []byte("the only block"), block.Checksummer{Type: ChecksumType}
-	trailer := block.MakeTrailer(0, checksummer.Checksum(content, 0))
-	stored, footer := slices.Concat(content, trailer[:]), make([]byte, footerBytes-len(EncodeTableFormat()))
-	binary.PutUvarint(footer[2:], uint64(len(content)))
-	var list ChecksumList
-	list.AppendBlock(uint64(len(stored)), checksummer.Checksum(content, 0))
-	original := slices.Concat(stored, list.EncodeTableTail(slices.Concat(footer, EncodeTableFormat())))
+	content := []byte("the only block")
+	original := encodeTable(content)
 	for offset := range uint(len(original)) {
 		f.Add(offset, []byte{original[offset] ^ 1})
 		f.Add(offset, bytes.Repeat([]byte{0xff}, 12))
@@ -34,7 +27,7 @@ func FuzzOverwrittenTableIsCorruptOrUnchanged(f *testing.F) {
 		if err == nil && !isUnchanged && !table.HasChecksumList() {
 			return // The footer names a wrong last block, which fails Pebble's checksum.
 		} else if err == nil {
-			_, err = table.ReadAt(make([]byte, len(stored)), 0)
+			_, err = table.ReadAt(make([]byte, len(content)+block.TrailerLen), 0)
 		}
 		if isUnchanged && err != nil || !isUnchanged && !errors.Is(err, rowcodec.ErrCorrupt) {
 			t.Fatalf("error=%v with is_unchanged=%t", err, isUnchanged)

@@ -23,19 +23,21 @@ type FS struct {
 	latch          *Latch
 	removals       *gradualRemovalFS
 	reads          *readStallFS
+	checksums      *checksumCache
 	mutex          sync.Mutex
 	defersRemovals bool
 	deferredPaths  []string
 }
 
 // New wraps fs with gradual removals, the failure latch, the descriptor pool and the checks of FS. If
-// defersRemovals is set, it removes no table until RemoveDeferredTables.
-func New(fs vfs.FS, latch *Latch, defersRemovals bool) *FS {
+// defersRemovals is set, it removes no table until RemoveDeferredTables. The checksum lists of
+// the open tables take up to maxChecksumBytes.
+func New(fs vfs.FS, latch *Latch, defersRemovals bool, maxChecksumBytes int) *FS {
 	descriptorCount := getMaxTableDescriptors()
 	removals := &gradualRemovalFS{FS: fs, maxQueueCount: descriptorCount / descriptorsPerUnlinkedTable}
 	reads := &readStallFS{FS: newFailStopFS(removals, latch)}
 	pool := newDescriptorPoolFS(reads, descriptorCount-removals.maxQueueCount)
-	return &FS{FS: pool, latch: latch, removals: removals, reads: reads, defersRemovals: defersRemovals}
+	return &FS{FS: pool, latch: latch, removals: removals, reads: reads, checksums: &checksumCache{maxBytes: maxChecksumBytes}, defersRemovals: defersRemovals}
 }
 
 // SetSpaceUrgent selects whether the blocks of removed tables are freed at once.
@@ -68,7 +70,7 @@ func (fs *FS) OpenTable(path string, options ...vfs.OpenOption) (*CheckedTable, 
 	} else if err != nil {
 		return nil, err
 	}
-	table, err := NewCheckedTable(file, path)
+	table, err := newCachedTable(file, path, fs.checksums)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

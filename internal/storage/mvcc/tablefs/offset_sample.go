@@ -33,8 +33,11 @@ type sampledEntry struct {
 	endOffset        uint64
 }
 
-// ReadOffsetSample reads the whole index of a table.
-func ReadOffsetSample(reader *sstable.Reader) (*OffsetSample, error) {
+// sampledEntryBytes is the size of a sampledEntry.
+const sampledEntryBytes = 16
+
+// ReadOffsetSample reads the whole index of a table. The result has one entry, or at most maxBytes.
+func ReadOffsetSample(reader *sstable.Reader, maxBytes int) (*OffsetSample, error) {
 	layout, err := reader.Layout()
 	if err != nil {
 		return nil, err
@@ -59,7 +62,7 @@ func ReadOffsetSample(reader *sstable.Reader) (*OffsetSample, error) {
 			return nil, err
 		}
 	}
-	for len(sample.keys) > maxSampledKeyBytes && len(sample.entries) > 1 {
+	for (len(sample.keys) > maxSampledKeyBytes || len(sample.keys)+len(sample.entries)*sampledEntryBytes > maxBytes) && len(sample.entries) > 1 {
 		sample = sample.halveEntries()
 	}
 	sample.keys = bytes.Clone(sample.keys)

@@ -3,6 +3,7 @@ package tablefs
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -21,7 +22,7 @@ func TestOffsetSampleOfLongKeysIsBoundedAndCoversItsTable(t *testing.T) {
 	}
 	err = errors.Join(err, writer.Close())
 	err = errors.Join(err, useTableReader(vfs.NewMemFile(table.Data()), func(reader *sstable.Reader) error {
-		sample, err := ReadOffsetSample(reader)
+		sample, err := ReadOffsetSample(reader, math.MaxInt)
 		if err != nil {
 			return err
 		}
