@@ -9,12 +9,14 @@
 // version cache and only then single tables (table_lookup.go). A scan merges the buffers with Pebble
 // (view.go).
 //
-// Pebble's compactions are not used either. Versions pass through two tiers (tier.go).
+// Pebble's compactions are not used either. Versions pass through two to five tiers (tier.go).
 // Merges (merge_step.go) rewrite one table's keys at a time, at rates that follow the
 // debt (merge_policy.go), and drop what no read above the horizons needs
-// (garbage_filter.go). Readers pin the tables of one moment (table_set.go).
+// (garbage_filter.go). Several can run at once (merge_round.go), and those into the lower
+// tier of a large store stay within one span (partition.go). Readers pin the tables of one moment (table_set.go).
 //
-// The key filter (key_filter.go) is built from a log of hashes (key_log.go).
+// The key filter (key_filter.go) is built from a log of hashes (key_log.go), and saved now and then
+// (saved_key_filter.go). A Preload (preload.go) takes the reads of a request off the event loop.
 //
 // The store has no write-ahead log. A committed batch is visible at once and
 // durable after the next Flush. A crash keeps a prefix of the committed batches,

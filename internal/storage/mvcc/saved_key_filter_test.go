@@ -51,6 +51,8 @@ func checkRestartedFilter(t *testing.T, fs vfs.FS, keyCount int) (isLoaded bool)
 func TestRestartReadsOnlyTheKeyLogAfterTheSavedFilter(t *testing.T) {
 	const keyCount = 40_000
 	options := makeSavingOptions(vfs.NewMem())
+	// No buffer fills, so each putNumberedKeys is one flush.
+	options.MemtableBytes, options.KeyFilterBytes = 32<<20, 256<<10
 	store := openStoreWithoutMerges(t, options)
 	putNumberedKeys(t, store, 0, keyCount-100)
 	requireEqual(t, "file_count", len(listFilterFiles(t, options.FS)), 0)
