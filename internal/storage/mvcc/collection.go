@@ -138,5 +138,6 @@ func (s *Store) removeExpiredRows(expired rowcodec.Bounds) error {
 	if err != nil {
 		return err
 	}
+	s.merger.sweep.hasDroppedRows.Store(true)
 	return s.ingestTables(tables, expired)
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// Tables are dense if denseGarbageFraction of them is garbage, so the bytes that their
 	// merge writes are a small multiple of those that it frees. They are merged within
-	// denseMergeSeconds, but at a rate within the limits below. Any other garbage waits for
-	// the merges that new rows cause, or is collected at minMergeBytesPerSecond.
+	// denseMergeSeconds, but at a rate within the limits below. Other old versions wait for the merges
+	// that new rows cause, or for the sweep. Cleared spans and excised bytes are freed at minMergeBytesPerSecond.
 	denseGarbageFraction   = 0.25
 	denseMergeSeconds      = 120
 	minDenseBytesPerSecond = 8 << 20
@@ -29,6 +29,8 @@ type garbageEstimate struct {
 	byteCount float64
 	// denseBytes is the size of the dense intervals, with their live rows.
 	denseBytes float64
+	// hasRemovedRows is set if byteCount includes cleared spans or excised parts of files.
+	hasRemovedRows bool
 	// densestIndex is an interval of the layout, if byteCount is positive.
 	densestIndex int
 	// firstTier is firstMiddleTier if the estimate omits the upper tier.
@@ -37,10 +39,10 @@ type garbageEstimate struct {
 	storedRowCount float64
 }
 
-func (g garbageEstimate) getMergeRate() float64 {
+func (g garbageEstimate) getMergeRate(isSpaceUrgent bool) float64 {
 	if g.denseBytes > 0 {
 		return min(max(g.denseBytes/denseMergeSeconds, minDenseBytesPerSecond), maxDenseBytesPerSecond)
-	} else if g.byteCount > 0 {
+	} else if g.hasRemovedRows || isSpaceUrgent && g.byteCount > 0 {
 		return minMergeBytesPerSecond
 	}
 	return 0
@@ -57,10 +59,14 @@ func (s *Store) estimateGarbage(layout *tableLayout, plan *collectionPlan) (garb
 		return garbageEstimate{}, err
 	}
 	estimate := s.estimateGarbageFrom(upperTier, layout, summaries, plan, clearedBytes)
-	if estimate.denseBytes == 0 && s.movesRows(layout, upperSection) && s.getMergeDebt(layout, upperSection) > 0 {
+	if estimate.denseBytes == 0 && s.isUpperTierBusy(layout) {
 		estimate = s.estimateGarbageFrom(firstMiddleTier, layout, summaries, plan, clearedBytes)
 	}
 	return estimate, nil
+}
+
+func (s *Store) isUpperTierBusy(layout *tableLayout) bool {
+	return s.movesRows(layout, upperSection) && s.getMergeDebt(layout, upperSection) > 0
 }
 
 // intervalGarbage is the rows of one interval. Their bytes are counted before compression.
@@ -117,6 +123,7 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, summari
 			if estimate.byteCount += fraction * byteCount; fraction >= denseGarbageFraction {
 				estimate.denseBytes += byteCount
 			}
+			estimate.hasRemovedRows = estimate.hasRemovedRows || interval.unusedBytes+clearedBytes[index] > 0
 			if fraction > highestFraction {
 				highestFraction, estimate.densestIndex = fraction, index
 			}
@@ -153,10 +160,15 @@ func (s *Store) measureUnusedBytes(layout *tableLayout, summaries tableSummaries
 
 // mergeGarbage merges the tiers around the densest interval.
 func (s *Store) mergeGarbage(layout *tableLayout, garbage garbageEstimate) (readBytes int, err error) {
-	keys, err := s.selectGarbageBounds(layout, garbage.densestIndex)
+	return s.mergeAllTiers(layout, garbage.densestIndex, garbage.firstTier)
+}
+
+// mergeAllTiers merges the tiers from firstTier on, around the interval at index.
+func (s *Store) mergeAllTiers(layout *tableLayout, index int, firstTier tier) (readBytes int, err error) {
+	keys, err := s.selectGarbageBounds(layout, index)
 	// Going upwards lets each tier pass the ones below it, which are empty by then.
 	var sources []tier
-	for source := lowerTier - 1; source >= garbage.firstTier; source-- {
+	for source := lowerTier - 1; source >= firstTier; source-- {
 		sources = append(sources, source)
 	}
 	for _, source := range append(sources, lowerTier) {

@@ -14,8 +14,9 @@ type virtualTimeMerger struct {
 	*Store
 	scale                 float64
 	credits, writtenBytes [sourceCount]float64
-	// garbage is the latest estimate.
+	// garbage and sweep are the latest results.
 	garbage garbageEstimate
+	sweep   sweepStep
 }
 
 func (m *virtualTimeMerger) getBytesPerFlush(b *testing.B, source int) float64 {
@@ -24,7 +25,13 @@ func (m *virtualTimeMerger) getBytesPerFlush(b *testing.B, source int) float64 {
 		var err error
 		m.garbage, err = m.estimateGarbage(m.getLayout(), m.getCollectionPlan())
 		requireNoError(b, err)
-		return m.garbage.getMergeRate() * scaledSeconds
+		return m.garbage.getMergeRate(false) * scaledSeconds
+	}
+	if source == sweepSource {
+		var err error
+		m.sweep, err = m.selectSweepStep(m.getLayout(), m.getCollectionPlan())
+		requireNoError(b, err)
+		return m.sweep.getMergeRate(&tableLayout{byteCount: m.getLayout().byteCount * uint64(m.scale)}) * scaledSeconds
 	}
 	if byteCount := m.getMergeBytesPerFlush(m.getLayout(), source); byteCount > 0 {
 		return max(byteCount, minMergeBytesPerSecond*scaledSeconds)
@@ -35,6 +42,9 @@ func (m *virtualTimeMerger) getBytesPerFlush(b *testing.B, source int) float64 {
 func (m *virtualTimeMerger) runStep(source int) (readBytes int, err error) {
 	if source == garbageSource {
 		return m.mergeGarbage(m.getLayout(), m.garbage)
+	}
+	if source == sweepSource {
+		return m.runSweepStep(m.getLayout(), m.sweep)
 	}
 	return m.mergeSection(m.getLayout(), source)
 }
@@ -109,7 +119,7 @@ func BenchmarkLargeStoreWrites(b *testing.B) {
 				amplification += byteCount / flushedBytes
 			}
 			b.ReportMetric(amplification, "write-amplification")
-			b.ReportMetric(merger.writtenBytes[garbageSource]/flushedBytes, "by-garbage")
+			b.ReportMetric((merger.writtenBytes[garbageSource]+merger.writtenBytes[sweepSource])/flushedBytes, "by-garbage")
 			b.ReportMetric(merger.writtenBytes[upperSection]/flushedBytes, "by-upper-tier")
 			var middleBytes float64
 			for _, byteCount := range merger.writtenBytes[upperSection+1 : lowerSection] {

@@ -82,7 +82,7 @@ func (s *Store) getMaxMergeCount(totalRate float64) int {
 func (s *Store) planRound(l *tableLayout, sources []int, maxCount int) (round []plannedMerge, err error) {
 	for _, source := range sources {
 		isAhead := s.merger.credits[source] < s.merger.credits[sources[0]]-float64(s.tableBytes)
-		if len(round) == maxCount || source == garbageSource || isAhead {
+		if len(round) == maxCount || source >= sectionCount || isAhead {
 			continue
 		}
 		planned, err := s.planMerge(l, source)

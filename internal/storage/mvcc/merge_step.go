@@ -295,6 +295,9 @@ func (m *mergeStep) installOutputs(merged rowcodec.Bounds) (err error) {
 		return err
 	}
 	m.counters.collectedCount.Add(m.droppedCount)
+	if m.droppedCount > 0 || !m.inputSummaries.hasOnlyPlainTables(m.inputs.layout, m.source, merged) {
+		m.merger.sweep.hasDroppedRows.Store(true)
+	}
 	return nil
 }
 

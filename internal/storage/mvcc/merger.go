@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// garbageSource is the source of merges that follows those of the sections.
+	// garbageSource and sweepSource are the sources of merges that follow those of the sections.
 	garbageSource = sectionCount
-	sourceCount   = sectionCount + 1
+	sweepSource   = sectionCount + 1
+	sourceCount   = sectionCount + 2
 	// ingestionCostBytes is about as much work as the syncs of one merge.
 	ingestionCostBytes = 64 << 10
 )
@@ -32,8 +33,9 @@ type merger struct {
 	cursors       [sectionCount][]byte
 	garbageCursor []byte
 	// credits are the bytes by which each source is behind its share of the merges.
-	credits     [sourceCount]float64
-	garbageRate float64
+	credits                [sourceCount]float64
+	garbageRate, sweepRate float64
+	sweep                  sweepState
 	// pacers has one element for each merge of a round.
 	pacers [maxConcurrentMergeCount]bytePacer
 	// clearedSpanBytes caches the sizes that estimateClearedBytes has read.
@@ -70,7 +72,11 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	m.garbageRate = garbage.getMergeRate()
+	sweep, err := s.selectSweepStep(layout, plan)
+	if err != nil {
+		return false, err
+	}
+	m.garbageRate, m.sweepRate = garbage.getMergeRate(s.isSpaceUrgent.Load()), sweep.getMergeRate(layout)
 	s.counters.garbageBytes.Store(uint64(garbage.byteCount))
 	s.counters.rowCount.Store(&garbage.storedRowCount)
 	rates, totalRate := s.listMergeRates(layout)
@@ -83,10 +89,14 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	m.isOutOfSpace.Store(false)
 	var readBytes [sourceCount]int
 	sources := m.rankSources(rates)
-	if sources[0] == garbageSource {
+	switch sources[0] {
+	case garbageSource:
 		sources = sources[:1]
 		readBytes[garbageSource], err = s.mergeGarbage(layout, garbage)
-	} else {
+	case sweepSource:
+		sources = sources[:1]
+		readBytes[sweepSource], err = s.runSweepStep(layout, sweep)
+	default:
 		sources, readBytes, err = s.mergeSections(layout, sources, s.getMaxMergeCount(totalRate))
 	}
 	s.waitForMergeRead(&m.pacers[0], s.ingestionLocks[upperTier], ingestionCostBytes)
@@ -101,7 +111,8 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 }
 
 func (s *Store) listMergeRates(layout *tableLayout) (rates [sourceCount]float64, totalRate float64) {
-	rates[garbageSource], totalRate = s.merger.garbageRate, s.merger.garbageRate
+	rates[garbageSource], rates[sweepSource] = s.merger.garbageRate, s.merger.sweepRate
+	totalRate = rates[garbageSource] + rates[sweepSource]
 	for index := range sectionCount {
 		rates[index] = s.getMergeRate(layout, index)
 		totalRate += rates[index]
