@@ -154,7 +154,7 @@ func TestPreloadedScanStartsTheReadsOfAllRunsAtOnce(t *testing.T) {
 func scanPiece(session *Session, span kv.Span, at hlc.Timestamp, isReverse bool, maxRowCount int) (rows []string, piece Piece) {
 	piece.RemainingKeyCount = 1000
 	session.ScanPiece(&piece, span, at, isReverse, func(key []byte, version kv.Version) bool {
-		rows = append(rows, fmt.Sprint(key, version.Timestamp, len(version.Value)))
+		rows = append(rows, fmt.Sprintf("%x %d %d", key, uint64(version.Timestamp), len(version.Value)))
 		return len(rows) < maxRowCount
 	})
 	return rows, piece

@@ -109,12 +109,13 @@ func (s *Session) newScanCursor(view *storeView, keys rowcodec.Bounds) (cursor *
 }
 
 func (c *scanCursor) moveCursor(move cursorMove, seekKey []byte) (isValid bool) {
-	if c.tables != nil {
+	switch {
+	case c.tables != nil:
 		isValid = applyMove(c.tables, move, seekKey)
-	} else if len(c.remainingMoves) > 0 && c.remainingMoves[0].move == move && bytes.Equal(c.remainingMoves[0].seekKey, seekKey) {
+	case len(c.remainingMoves) > 0 && c.remainingMoves[0].move == move && bytes.Equal(c.remainingMoves[0].seekKey, seekKey):
 		c.replayedRow, c.remainingMoves = c.remainingMoves[0].row, c.remainingMoves[1:]
 		return c.replayedRow != nil
-	} else {
+	default:
 		isValid = c.resumeInTables(move, seekKey)
 	}
 	if c.recorder != nil {
