@@ -41,13 +41,13 @@ func TestCommitsReturnBalancesAndDuplicatesTheirTimestamp(t *testing.T) {
 	commitUntilBalancesAreKnown(t, func() (CommitResult, error) {
 		resetBalances()
 		return db.CommitBatch(ctx, CheckExists(request), Add(source, -30).WithResult(), Add(target, 30).CreateIfAbsent().WithResult())
-	}, Balance{1, 70, true}, Balance{2, 30, true})
+	}, Balance{1, 70, nil, true}, Balance{2, 30, nil, true})
 	commitUntilBalancesAreKnown(t, func() (CommitResult, error) {
 		resetBalances()
 		return db.RunTransaction(ctx, func(txn *Transaction) error {
 			return errors.Join(txn.Add(ctx, source, -5), txn.Apply(ctx, CheckExists(request), Add(source, -1).WithResult()))
 		})
-	}, Balance{2, 94, true})
+	}, Balance{2, 94, nil, true})
 
 	failed := requireErrorAs[*ConditionFailedError](t, dropValue(db.CommitBatch(ctx, PutIfAbsent(request, someValue))))
 	requireEqual(t, "commit timestamp", failed.CommitTimestamp, original.CommitTimestamp)
@@ -58,8 +58,8 @@ func TestBalancesAreKnownOnlyIfTheResponseHasThem(t *testing.T) {
 	operations := []Operation{Add(someValue, 1).WithResult(), Add(someValue, 1), Add(someValue, 1).WithResult()}
 	response := &parakvv1.CommitResponse{Balances: []*parakvv1.ReturnedBalance{{OperationIndex: 10}, {OperationIndex: 12, Value: "-7"}}}
 	for response, expected := range map[*parakvv1.CommitResponse][]Balance{
-		nil:      {{10, 0, false}, {12, 0, false}},
-		response: {{10, 0, false}, {12, -7, true}},
+		nil:      {{10, 0, nil, false}, {12, 0, nil, false}},
+		response: {{10, 0, nil, false}, {12, -7, nil, true}},
 	} {
 		if balances := fillBalances(appendUnknownBalances(nil, operations, 10), response); !slices.Equal(balances, expected) {
 			t.Errorf("response=%v has balances=%+v, expected %+v", response, balances, expected)

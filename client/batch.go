@@ -38,9 +38,9 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 // estimateEncodedBytes returns an upper bound.
 func estimateEncodedBytes(operations []Operation) (byteCount int) {
 	// maxOverheadBytes covers the tags, lengths, numbers and flags of an operation.
-	const maxOverheadBytes = 50
+	const maxOverheadBytes = 64
 	for index := range operations {
-		byteCount += len(operations[index].key) + len(operations[index].value) + maxOverheadBytes
+		byteCount += len(operations[index].key) + len(operations[index].value) + operations[index].wideBounds.SizeVT() + maxOverheadBytes
 	}
 	return byteCount
 }

@@ -65,6 +65,7 @@ const (
 	FailureKeyAbsent     = ConditionFailure(parakvv1.ConditionFailure_CONDITION_FAILURE_KEY_ABSENT)
 	FailureValueMismatch = ConditionFailure(parakvv1.ConditionFailure_CONDITION_FAILURE_VALUE_MISMATCH)
 	FailureBelowMinimum  = ConditionFailure(parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM)
+	FailureAboveMaximum  = ConditionFailure(parakvv1.ConditionFailure_CONDITION_FAILURE_ABOVE_MAXIMUM)
 	FailureNotAnInteger  = ConditionFailure(parakvv1.ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER)
 	FailureOverflow      = ConditionFailure(parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW)
 )

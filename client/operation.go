@@ -5,14 +5,15 @@ import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 // Operation is one write or condition. It refers to its key and value without
 // copying them.
 type Operation struct {
-	key, value        []byte
-	delta, minimum    int64
-	originalTimestamp Timestamp
-	operationType     parakvv1.OperationType
-	hasMinimum        bool
-	allowNegative     bool
-	createIfAbsent    bool
-	withResult        bool
+	key, value              []byte
+	delta, minimum, maximum int64
+	wideBounds              *parakvv1.WideBounds
+	originalTimestamp       Timestamp
+	operationType           parakvv1.OperationType
+	hasMinimum, hasMaximum  bool
+	allowNegative           bool
+	createIfAbsent          bool
+	withResult              bool
 }
 
 // Put sets key to value.
@@ -55,6 +56,12 @@ func CheckAbsent(key []byte) Operation {
 // WithMinimum returns an Add that fails if its result is below minimum.
 func (o Operation) WithMinimum(minimum int64) Operation {
 	o.minimum, o.hasMinimum = minimum, true
+	return o
+}
+
+// WithMaximum returns an Add that fails if its result is above maximum.
+func (o Operation) WithMaximum(maximum int64) Operation {
+	o.maximum, o.hasMaximum = maximum, true
 	return o
 }
 

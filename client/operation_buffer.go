@@ -23,8 +23,8 @@ type operationBuffer struct {
 }
 
 type operationStorage struct {
-	message parakvv1.Operation
-	minimum int64
+	message          parakvv1.Operation
+	minimum, maximum int64
 }
 
 var operationBufferPool = sync.Pool{New: func() any { return &operationBuffer{} }}
@@ -38,6 +38,9 @@ func validateOperations(operations []Operation, size *parakvv1.TransactionSize) 
 		if operation.hasMinimum {
 			message.Minimum = &operation.minimum
 		}
+		if operation.hasMaximum {
+			message.Maximum = &operation.maximum
+		}
 		if failure := size.AddOperation(&message); failure != nil {
 			return convertError(failure)
 		}
@@ -45,11 +48,12 @@ func validateOperations(operations []Operation, size *parakvv1.TransactionSize) 
 	return nil
 }
 
-// fillMessage leaves Minimum nil, because that needs storage.
+// fillMessage leaves Minimum and Maximum nil, because they need storage.
 func (o *Operation) fillMessage(message *parakvv1.Operation) {
 	message.Type, message.Key, message.Value = o.operationType, o.key, o.value
 	message.Delta, message.AllowNegative, message.CreateIfAbsent = o.delta, o.allowNegative, o.createIfAbsent
 	message.OriginalTimestamp, message.WithResult, message.Minimum = uint64(o.originalTimestamp), o.withResult, nil
+	message.WideBounds, message.Maximum = o.wideBounds, nil
 }
 
 // convertOperations returns a buffer that aliases the keys and values until it is released.
@@ -61,6 +65,9 @@ func convertOperations(operations []Operation) *operationBuffer {
 		operation.fillMessage(&storage.message)
 		if operation.hasMinimum {
 			storage.minimum, storage.message.Minimum = operation.minimum, &storage.minimum
+		}
+		if operation.hasMaximum {
+			storage.maximum, storage.message.Maximum = operation.maximum, &storage.maximum
 		}
 		buffer.messages = append(buffer.messages, &storage.message)
 	}

@@ -16,9 +16,11 @@ operations in order, all or none. The exit code is 3 if a condition fails.
   type                                      other fields
   put, put_if_absent, check_value           key, value
   delete, check_exists, check_absent        key
-  add                                       key, delta; optionally minimum,
+  add                                       key, delta; optionally minimum, maximum,
                                             allow_negative, create_if_absent,
-                                            with_result (prints the new balance)`,
+                                            with_result (prints the new balance)
+
+For 128 bits, an add takes the strings wide_delta, wide_minimum and wide_maximum.`,
 		Example: `  parakv batch --endpoints 127.0.0.1:7000 <<'END'
   {"type": "put_if_absent", "key": "transfer/42", "value": "alice pays bob 30"}
   {"type": "add", "key": "balance/alice", "delta": -30}

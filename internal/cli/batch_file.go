@@ -21,11 +21,16 @@ const maxBatchLineBytes = 8 * parakvv1.MaxValueBytes
 // batchLine is one line of a batch file. Its pointers tell a missing field from
 // an empty one, so that a forgotten value or delta is an error.
 type batchLine struct {
-	Type           string  `json:"type"`
-	Key            string  `json:"key"`
-	Value          *string `json:"value"`
-	Delta          *int64  `json:"delta"`
-	Minimum        *int64  `json:"minimum"`
+	Type    string  `json:"type"`
+	Key     string  `json:"key"`
+	Value   *string `json:"value"`
+	Delta   *int64  `json:"delta"`
+	Minimum *int64  `json:"minimum"`
+	Maximum *int64  `json:"maximum"`
+	// The wide fields are decimal text, because most JSON tools round large numbers.
+	WideDelta      *string `json:"wide_delta"`
+	WideMinimum    *string `json:"wide_minimum"`
+	WideMaximum    *string `json:"wide_maximum"`
 	AllowNegative  bool    `json:"allow_negative"`
 	CreateIfAbsent bool    `json:"create_if_absent"`
 	WithResult     bool    `json:"with_result"`
@@ -69,6 +74,7 @@ func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.Transacti
 	message := &parakvv1.Operation{
 		Type:           parakvv1.OperationType(parakvv1.OperationType_value["OPERATION_TYPE_"+strings.ToUpper(line.Type)]),
 		Minimum:        line.Minimum,
+		Maximum:        line.Maximum,
 		AllowNegative:  line.AllowNegative,
 		CreateIfAbsent: line.CreateIfAbsent,
 		WithResult:     line.WithResult,
@@ -83,6 +89,9 @@ func parseBatchLine(text []byte, encoding byteEncoding, size *parakvv1.Transacti
 	}
 	if line.Delta != nil {
 		message.Delta = *line.Delta
+	}
+	if err := setWideAmounts(message, line); err != nil {
+		return client.Operation{}, err
 	}
 	operation, err := buildOperation(message, line)
 	if err != nil {
@@ -142,7 +151,7 @@ func buildOperation(message *parakvv1.Operation, line batchLine) (client.Operati
 	case parakvv1.OperationType_OPERATION_TYPE_CHECK_ABSENT:
 		return client.CheckAbsent(message.Key), nil
 	case parakvv1.OperationType_OPERATION_TYPE_ADD:
-		return buildAdd(message), requireField("delta", line.Delta != nil)
+		return buildAdd(message), requireField("delta", line.Delta != nil || line.WideDelta != nil)
 	default:
 		return client.Operation{}, fmt.Errorf(
 			"type=%.40q, expected put, put_if_absent, delete, add, check_value, check_exists or check_absent", line.Type)
@@ -151,6 +160,12 @@ func buildOperation(message *parakvv1.Operation, line batchLine) (client.Operati
 
 func buildAdd(message *parakvv1.Operation) client.Operation {
 	operation := client.Add(message.Key, message.Delta)
+	if message.IsWideAdd() {
+		operation = buildWideAdd(message)
+	}
+	if message.Maximum != nil {
+		operation = operation.WithMaximum(*message.Maximum)
+	}
 	if message.Minimum != nil {
 		operation = operation.WithMinimum(*message.Minimum)
 	}

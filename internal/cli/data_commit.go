@@ -109,7 +109,9 @@ func describeCommit(result client.CommitResult, err error, list operationList, e
 func describeBalances(result client.CommitResult, list operationList) (records []balanceRecord) {
 	for _, balance := range result.Balances {
 		record := balanceRecord{OperationIndex: balance.OperationIndex, Line: list.lines[balance.OperationIndex]}
-		if balance.IsKnown {
+		if balance.IsKnown && balance.WideValue != nil {
+			record.Value = balance.WideValue.String()
+		} else if balance.IsKnown {
 			record.Value = strconv.FormatInt(balance.Value, 10)
 		}
 		records = append(records, record)

@@ -28,7 +28,7 @@ const (
 	OperationType_OPERATION_TYPE_PUT           OperationType = 1
 	OperationType_OPERATION_TYPE_PUT_IF_ABSENT OperationType = 2
 	OperationType_OPERATION_TYPE_DELETE        OperationType = 3
-	// Adds delta to a signed 64-bit integer stored as canonical decimal text.
+	// Adds delta to a signed 64-bit or 128-bit integer stored as canonical decimal text.
 	OperationType_OPERATION_TYPE_ADD          OperationType = 4
 	OperationType_OPERATION_TYPE_CHECK_VALUE  OperationType = 5
 	OperationType_OPERATION_TYPE_CHECK_EXISTS OperationType = 6
@@ -286,6 +286,7 @@ const (
 	ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM  ConditionFailure = 4
 	ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER ConditionFailure = 5
 	ConditionFailure_CONDITION_FAILURE_OVERFLOW       ConditionFailure = 6
+	ConditionFailure_CONDITION_FAILURE_ABOVE_MAXIMUM  ConditionFailure = 7
 )
 
 // Enum value maps for ConditionFailure.
@@ -298,6 +299,7 @@ var (
 		4: "CONDITION_FAILURE_BELOW_MINIMUM",
 		5: "CONDITION_FAILURE_NOT_AN_INTEGER",
 		6: "CONDITION_FAILURE_OVERFLOW",
+		7: "CONDITION_FAILURE_ABOVE_MAXIMUM",
 	}
 	ConditionFailure_value = map[string]int32{
 		"CONDITION_FAILURE_UNSPECIFIED":    0,
@@ -307,6 +309,7 @@ var (
 		"CONDITION_FAILURE_BELOW_MINIMUM":  4,
 		"CONDITION_FAILURE_NOT_AN_INTEGER": 5,
 		"CONDITION_FAILURE_OVERFLOW":       6,
+		"CONDITION_FAILURE_ABOVE_MAXIMUM":  7,
 	}
 )
 
@@ -466,7 +469,8 @@ type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Type  OperationType          `protobuf:"varint,1,opt,name=type,proto3,enum=parakv.v1.OperationType" json:"type,omitempty"`
 	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// For PUT, PUT_IF_ABSENT and CHECK_VALUE.
+	// For PUT, PUT_IF_ABSENT and CHECK_VALUE. For ADD, it replaces delta with
+	// decimal text, and makes the add one of 128 bits.
 	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// For ADD.
 	Delta int64 `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
@@ -481,7 +485,11 @@ type Operation struct {
 	OriginalTimestamp uint64 `protobuf:"fixed64,8,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
 	// For ADD: CommitResponse.balances gets the key's value at the commit
 	// timestamp. That takes one more round trip, and no lock.
-	WithResult    bool `protobuf:"varint,9,opt,name=with_result,json=withResult,proto3" json:"with_result,omitempty"`
+	WithResult bool `protobuf:"varint,9,opt,name=with_result,json=withResult,proto3" json:"with_result,omitempty"`
+	// For ADD: the highest permitted result.
+	Maximum *int64 `protobuf:"zigzag64,10,opt,name=maximum,proto3,oneof" json:"maximum,omitempty"`
+	// For an ADD of 128 bits.
+	WideBounds    *WideBounds `protobuf:"bytes,11,opt,name=wide_bounds,json=wideBounds,proto3" json:"wide_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +587,73 @@ func (x *Operation) GetWithResult() bool {
 	return false
 }
 
+func (x *Operation) GetMaximum() int64 {
+	if x != nil && x.Maximum != nil {
+		return *x.Maximum
+	}
+	return 0
+}
+
+func (x *Operation) GetWideBounds() *WideBounds {
+	if x != nil {
+		return x.WideBounds
+	}
+	return nil
+}
+
+// WideBounds has decimal text in place of Operation.minimum and Operation.maximum. Either may be empty.
+type WideBounds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Minimum       string                 `protobuf:"bytes,1,opt,name=minimum,proto3" json:"minimum,omitempty"`
+	Maximum       string                 `protobuf:"bytes,2,opt,name=maximum,proto3" json:"maximum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WideBounds) Reset() {
+	*x = WideBounds{}
+	mi := &file_parakv_v1_key_value_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WideBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WideBounds) ProtoMessage() {}
+
+func (x *WideBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_key_value_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WideBounds.ProtoReflect.Descriptor instead.
+func (*WideBounds) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WideBounds) GetMinimum() string {
+	if x != nil {
+		return x.Minimum
+	}
+	return ""
+}
+
+func (x *WideBounds) GetMaximum() string {
+	if x != nil {
+		return x.Maximum
+	}
+	return ""
+}
+
 type TransactionOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero on a first attempt. A retry passes Error.priority, so that it wins
@@ -595,7 +670,7 @@ type TransactionOptions struct {
 
 func (x *TransactionOptions) Reset() {
 	*x = TransactionOptions{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[3]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +682,7 @@ func (x *TransactionOptions) String() string {
 func (*TransactionOptions) ProtoMessage() {}
 
 func (x *TransactionOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[3]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +695,7 @@ func (x *TransactionOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionOptions.ProtoReflect.Descriptor instead.
 func (*TransactionOptions) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{3}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransactionOptions) GetPriority() uint64 {
@@ -661,7 +736,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[4]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +748,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[4]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +761,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{4}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -732,7 +807,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[5]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +819,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[5]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +832,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{5}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{6}
 }
 
 type GetClusterResponse struct {
@@ -778,7 +853,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[6]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +865,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[6]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +878,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{6}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetClusterResponse) GetClusterId() uint64 {
@@ -875,7 +950,7 @@ type CreateTransactionIdRequest struct {
 
 func (x *CreateTransactionIdRequest) Reset() {
 	*x = CreateTransactionIdRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[7]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +962,7 @@ func (x *CreateTransactionIdRequest) String() string {
 func (*CreateTransactionIdRequest) ProtoMessage() {}
 
 func (x *CreateTransactionIdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[7]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +975,7 @@ func (x *CreateTransactionIdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransactionIdRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransactionIdRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{7}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateTransactionIdRequest) GetRecordKey() []byte {
@@ -926,7 +1001,7 @@ type CreateTransactionIdResponse struct {
 
 func (x *CreateTransactionIdResponse) Reset() {
 	*x = CreateTransactionIdResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[8]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1013,7 @@ func (x *CreateTransactionIdResponse) String() string {
 func (*CreateTransactionIdResponse) ProtoMessage() {}
 
 func (x *CreateTransactionIdResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[8]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1026,7 @@ func (x *CreateTransactionIdResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransactionIdResponse.ProtoReflect.Descriptor instead.
 func (*CreateTransactionIdResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{8}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateTransactionIdResponse) GetTransactionId() []byte {
@@ -973,7 +1048,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[9]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1060,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[9]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1073,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{9}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitBatchRequest) GetOperations() []*Operation {
@@ -1036,7 +1111,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[10]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1123,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[10]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1136,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{10}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitResponse) GetCommitTimestamp() uint64 {
@@ -1100,7 +1175,7 @@ type ReturnedBalance struct {
 
 func (x *ReturnedBalance) Reset() {
 	*x = ReturnedBalance{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1187,7 @@ func (x *ReturnedBalance) String() string {
 func (*ReturnedBalance) ProtoMessage() {}
 
 func (x *ReturnedBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[11]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1200,7 @@ func (x *ReturnedBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnedBalance.ProtoReflect.Descriptor instead.
 func (*ReturnedBalance) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReturnedBalance) GetOperationIndex() uint32 {
@@ -1155,7 +1230,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1242,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[12]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1255,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetKeys() [][]byte {
@@ -1215,7 +1290,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1302,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[13]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1315,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{13}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -1279,7 +1354,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1366,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[14]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1379,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{14}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1368,7 +1443,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1455,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[15]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1468,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{15}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1427,7 +1502,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1514,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[16]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1527,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{16}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenSnapshotRequest) GetSpans() []*Span {
@@ -1472,7 +1547,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1559,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[17]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1572,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{17}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenSnapshotResponse) GetReadTimestamp() uint64 {
@@ -1516,7 +1591,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1603,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[18]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1616,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{18}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() []byte {
@@ -1561,7 +1636,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1648,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[19]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1661,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{19}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1617,7 +1692,7 @@ type BeginTransaction struct {
 
 func (x *BeginTransaction) Reset() {
 	*x = BeginTransaction{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1704,7 @@ func (x *BeginTransaction) String() string {
 func (*BeginTransaction) ProtoMessage() {}
 
 func (x *BeginTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[20]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1717,7 @@ func (x *BeginTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransaction.ProtoReflect.Descriptor instead.
 func (*BeginTransaction) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{20}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BeginTransaction) GetOptions() *TransactionOptions {
@@ -1677,7 +1752,7 @@ type CommitTransaction struct {
 
 func (x *CommitTransaction) Reset() {
 	*x = CommitTransaction{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1764,7 @@ func (x *CommitTransaction) String() string {
 func (*CommitTransaction) ProtoMessage() {}
 
 func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[21]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1777,7 @@ func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransaction.ProtoReflect.Descriptor instead.
 func (*CommitTransaction) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{21}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitTransaction) GetDeadlineMicroseconds() uint64 {
@@ -1720,7 +1795,7 @@ type RollbackTransaction struct {
 
 func (x *RollbackTransaction) Reset() {
 	*x = RollbackTransaction{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1807,7 @@ func (x *RollbackTransaction) String() string {
 func (*RollbackTransaction) ProtoMessage() {}
 
 func (x *RollbackTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[22]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1820,7 @@ func (x *RollbackTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackTransaction.ProtoReflect.Descriptor instead.
 func (*RollbackTransaction) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{22}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{23}
 }
 
 // TransactionStep applies its operations and then performs its action. The
@@ -1775,7 +1850,7 @@ type TransactionStep struct {
 
 func (x *TransactionStep) Reset() {
 	*x = TransactionStep{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1862,7 @@ func (x *TransactionStep) String() string {
 func (*TransactionStep) ProtoMessage() {}
 
 func (x *TransactionStep) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[23]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1875,7 @@ func (x *TransactionStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStep.ProtoReflect.Descriptor instead.
 func (*TransactionStep) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{23}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransactionStep) GetTransactionId() []byte {
@@ -1918,7 +1993,7 @@ type TransactionStepResponse struct {
 
 func (x *TransactionStepResponse) Reset() {
 	*x = TransactionStepResponse{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2005,7 @@ func (x *TransactionStepResponse) String() string {
 func (*TransactionStepResponse) ProtoMessage() {}
 
 func (x *TransactionStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[24]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2018,7 @@ func (x *TransactionStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStepResponse.ProtoReflect.Descriptor instead.
 func (*TransactionStepResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{24}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransactionStepResponse) GetTransactionId() []byte {
@@ -2032,7 +2107,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2119,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[25]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2132,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{25}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Request) GetRequestId() uint64 {
@@ -2201,7 +2276,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2288,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[26]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2301,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{26}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Response) GetRequestId() uint64 {
@@ -2367,7 +2442,7 @@ type RequestFrame struct {
 
 func (x *RequestFrame) Reset() {
 	*x = RequestFrame{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2454,7 @@ func (x *RequestFrame) String() string {
 func (*RequestFrame) ProtoMessage() {}
 
 func (x *RequestFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[27]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2467,7 @@ func (x *RequestFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFrame.ProtoReflect.Descriptor instead.
 func (*RequestFrame) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{27}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RequestFrame) GetRequests() []*Request {
@@ -2446,7 +2521,7 @@ type ResponseFrame struct {
 
 func (x *ResponseFrame) Reset() {
 	*x = ResponseFrame{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2533,7 @@ func (x *ResponseFrame) String() string {
 func (*ResponseFrame) ProtoMessage() {}
 
 func (x *ResponseFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[28]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2546,7 @@ func (x *ResponseFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseFrame.ProtoReflect.Descriptor instead.
 func (*ResponseFrame) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{28}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResponseFrame) GetResponses() []*Response {
@@ -2573,7 +2648,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2660,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2673,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{29}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FailedCondition) GetOperationIndex() uint32 {
@@ -2668,7 +2743,7 @@ type ExceededLimit struct {
 
 func (x *ExceededLimit) Reset() {
 	*x = ExceededLimit{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2755,7 @@ func (x *ExceededLimit) String() string {
 func (*ExceededLimit) ProtoMessage() {}
 
 func (x *ExceededLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2768,7 @@ func (x *ExceededLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExceededLimit.ProtoReflect.Descriptor instead.
 func (*ExceededLimit) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{30}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExceededLimit) GetName() string {
@@ -2738,7 +2813,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2825,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2838,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{31}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Error) GetReason() ErrorReason {
@@ -2834,7 +2909,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06exists\x18\x03 \x01(\bR\x06exists\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\"\xc3\x02\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\"\xa6\x03\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.parakv.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2845,9 +2920,19 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x10create_if_absent\x18\a \x01(\bR\x0ecreateIfAbsent\x12-\n" +
 	"\x12original_timestamp\x18\b \x01(\x06R\x11originalTimestamp\x12\x1f\n" +
 	"\vwith_result\x18\t \x01(\bR\n" +
-	"withResultB\n" +
+	"withResult\x12\x1d\n" +
+	"\amaximum\x18\n" +
+	" \x01(\x12H\x01R\amaximum\x88\x01\x01\x126\n" +
+	"\vwide_bounds\x18\v \x01(\v2\x15.parakv.v1.WideBoundsR\n" +
+	"wideBoundsB\n" +
 	"\n" +
-	"\b_minimum\"\x9d\x01\n" +
+	"\b_minimumB\n" +
+	"\n" +
+	"\b_maximum\"@\n" +
+	"\n" +
+	"WideBounds\x12\x18\n" +
+	"\aminimum\x18\x01 \x01(\tR\aminimum\x12\x18\n" +
+	"\amaximum\x18\x02 \x01(\tR\amaximum\"\x9d\x01\n" +
 	"\x12TransactionOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12B\n" +
 	"\x0fcommit_protocol\x18\x02 \x01(\x0e2\x19.parakv.v1.CommitProtocolR\x0ecommitProtocol\x12'\n" +
@@ -3047,7 +3132,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x1eERROR_REASON_PERMISSION_DENIED\x10\t\x12\x1a\n" +
 	"\x16ERROR_REASON_DISK_FULL\x10\n" +
 	"\x12\x19\n" +
-	"\x15ERROR_REASON_CANCELED\x10\v*\x8a\x02\n" +
+	"\x15ERROR_REASON_CANCELED\x10\v*\xaf\x02\n" +
 	"\x10ConditionFailure\x12!\n" +
 	"\x1dCONDITION_FAILURE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCONDITION_FAILURE_KEY_EXISTS\x10\x01\x12 \n" +
@@ -3055,7 +3140,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	" CONDITION_FAILURE_VALUE_MISMATCH\x10\x03\x12#\n" +
 	"\x1fCONDITION_FAILURE_BELOW_MINIMUM\x10\x04\x12$\n" +
 	" CONDITION_FAILURE_NOT_AN_INTEGER\x10\x05\x12\x1e\n" +
-	"\x1aCONDITION_FAILURE_OVERFLOW\x10\x062\xa3\x05\n" +
+	"\x1aCONDITION_FAILURE_OVERFLOW\x10\x06\x12#\n" +
+	"\x1fCONDITION_FAILURE_ABOVE_MAXIMUM\x10\a2\xa3\x05\n" +
 	"\bKeyValue\x12I\n" +
 	"\n" +
 	"GetCluster\x12\x1c.parakv.v1.GetClusterRequest\x1a\x1d.parakv.v1.GetClusterResponse\x12d\n" +
@@ -3082,7 +3168,7 @@ func file_parakv_v1_key_value_proto_rawDescGZIP() []byte {
 }
 
 var file_parakv_v1_key_value_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_parakv_v1_key_value_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_parakv_v1_key_value_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_parakv_v1_key_value_proto_goTypes = []any{
 	(OperationType)(0),                  // 0: parakv.v1.OperationType
 	(CommitProtocol)(0),                 // 1: parakv.v1.CommitProtocol
@@ -3092,101 +3178,103 @@ var file_parakv_v1_key_value_proto_goTypes = []any{
 	(*Span)(nil),                        // 5: parakv.v1.Span
 	(*Row)(nil),                         // 6: parakv.v1.Row
 	(*Operation)(nil),                   // 7: parakv.v1.Operation
-	(*TransactionOptions)(nil),          // 8: parakv.v1.TransactionOptions
-	(*NodeAddress)(nil),                 // 9: parakv.v1.NodeAddress
-	(*GetClusterRequest)(nil),           // 10: parakv.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),          // 11: parakv.v1.GetClusterResponse
-	(*CreateTransactionIdRequest)(nil),  // 12: parakv.v1.CreateTransactionIdRequest
-	(*CreateTransactionIdResponse)(nil), // 13: parakv.v1.CreateTransactionIdResponse
-	(*CommitBatchRequest)(nil),          // 14: parakv.v1.CommitBatchRequest
-	(*CommitResponse)(nil),              // 15: parakv.v1.CommitResponse
-	(*ReturnedBalance)(nil),             // 16: parakv.v1.ReturnedBalance
-	(*GetRequest)(nil),                  // 17: parakv.v1.GetRequest
-	(*GetResponse)(nil),                 // 18: parakv.v1.GetResponse
-	(*ScanRequest)(nil),                 // 19: parakv.v1.ScanRequest
-	(*ScanResponse)(nil),                // 20: parakv.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),         // 21: parakv.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),        // 22: parakv.v1.OpenSnapshotResponse
-	(*GetOutcomeRequest)(nil),           // 23: parakv.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),          // 24: parakv.v1.GetOutcomeResponse
-	(*BeginTransaction)(nil),            // 25: parakv.v1.BeginTransaction
-	(*CommitTransaction)(nil),           // 26: parakv.v1.CommitTransaction
-	(*RollbackTransaction)(nil),         // 27: parakv.v1.RollbackTransaction
-	(*TransactionStep)(nil),             // 28: parakv.v1.TransactionStep
-	(*TransactionStepResponse)(nil),     // 29: parakv.v1.TransactionStepResponse
-	(*Request)(nil),                     // 30: parakv.v1.Request
-	(*Response)(nil),                    // 31: parakv.v1.Response
-	(*RequestFrame)(nil),                // 32: parakv.v1.RequestFrame
-	(*ResponseFrame)(nil),               // 33: parakv.v1.ResponseFrame
-	(*FailedCondition)(nil),             // 34: parakv.v1.FailedCondition
-	(*ExceededLimit)(nil),               // 35: parakv.v1.ExceededLimit
-	(*Error)(nil),                       // 36: parakv.v1.Error
+	(*WideBounds)(nil),                  // 8: parakv.v1.WideBounds
+	(*TransactionOptions)(nil),          // 9: parakv.v1.TransactionOptions
+	(*NodeAddress)(nil),                 // 10: parakv.v1.NodeAddress
+	(*GetClusterRequest)(nil),           // 11: parakv.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),          // 12: parakv.v1.GetClusterResponse
+	(*CreateTransactionIdRequest)(nil),  // 13: parakv.v1.CreateTransactionIdRequest
+	(*CreateTransactionIdResponse)(nil), // 14: parakv.v1.CreateTransactionIdResponse
+	(*CommitBatchRequest)(nil),          // 15: parakv.v1.CommitBatchRequest
+	(*CommitResponse)(nil),              // 16: parakv.v1.CommitResponse
+	(*ReturnedBalance)(nil),             // 17: parakv.v1.ReturnedBalance
+	(*GetRequest)(nil),                  // 18: parakv.v1.GetRequest
+	(*GetResponse)(nil),                 // 19: parakv.v1.GetResponse
+	(*ScanRequest)(nil),                 // 20: parakv.v1.ScanRequest
+	(*ScanResponse)(nil),                // 21: parakv.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),         // 22: parakv.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),        // 23: parakv.v1.OpenSnapshotResponse
+	(*GetOutcomeRequest)(nil),           // 24: parakv.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),          // 25: parakv.v1.GetOutcomeResponse
+	(*BeginTransaction)(nil),            // 26: parakv.v1.BeginTransaction
+	(*CommitTransaction)(nil),           // 27: parakv.v1.CommitTransaction
+	(*RollbackTransaction)(nil),         // 28: parakv.v1.RollbackTransaction
+	(*TransactionStep)(nil),             // 29: parakv.v1.TransactionStep
+	(*TransactionStepResponse)(nil),     // 30: parakv.v1.TransactionStepResponse
+	(*Request)(nil),                     // 31: parakv.v1.Request
+	(*Response)(nil),                    // 32: parakv.v1.Response
+	(*RequestFrame)(nil),                // 33: parakv.v1.RequestFrame
+	(*ResponseFrame)(nil),               // 34: parakv.v1.ResponseFrame
+	(*FailedCondition)(nil),             // 35: parakv.v1.FailedCondition
+	(*ExceededLimit)(nil),               // 36: parakv.v1.ExceededLimit
+	(*Error)(nil),                       // 37: parakv.v1.Error
 }
 var file_parakv_v1_key_value_proto_depIdxs = []int32{
 	0,  // 0: parakv.v1.Operation.type:type_name -> parakv.v1.OperationType
-	1,  // 1: parakv.v1.TransactionOptions.commit_protocol:type_name -> parakv.v1.CommitProtocol
-	9,  // 2: parakv.v1.GetClusterResponse.nodes:type_name -> parakv.v1.NodeAddress
-	7,  // 3: parakv.v1.CommitBatchRequest.operations:type_name -> parakv.v1.Operation
-	8,  // 4: parakv.v1.CommitBatchRequest.options:type_name -> parakv.v1.TransactionOptions
-	16, // 5: parakv.v1.CommitResponse.balances:type_name -> parakv.v1.ReturnedBalance
-	6,  // 6: parakv.v1.GetResponse.rows:type_name -> parakv.v1.Row
-	5,  // 7: parakv.v1.ScanRequest.span:type_name -> parakv.v1.Span
-	6,  // 8: parakv.v1.ScanResponse.rows:type_name -> parakv.v1.Row
-	5,  // 9: parakv.v1.OpenSnapshotRequest.spans:type_name -> parakv.v1.Span
-	2,  // 10: parakv.v1.GetOutcomeResponse.outcome:type_name -> parakv.v1.Outcome
-	8,  // 11: parakv.v1.BeginTransaction.options:type_name -> parakv.v1.TransactionOptions
-	25, // 12: parakv.v1.TransactionStep.begin:type_name -> parakv.v1.BeginTransaction
-	7,  // 13: parakv.v1.TransactionStep.operations:type_name -> parakv.v1.Operation
-	17, // 14: parakv.v1.TransactionStep.get:type_name -> parakv.v1.GetRequest
-	19, // 15: parakv.v1.TransactionStep.scan:type_name -> parakv.v1.ScanRequest
-	26, // 16: parakv.v1.TransactionStep.commit:type_name -> parakv.v1.CommitTransaction
-	27, // 17: parakv.v1.TransactionStep.rollback:type_name -> parakv.v1.RollbackTransaction
-	18, // 18: parakv.v1.TransactionStepResponse.get:type_name -> parakv.v1.GetResponse
-	20, // 19: parakv.v1.TransactionStepResponse.scan:type_name -> parakv.v1.ScanResponse
-	15, // 20: parakv.v1.TransactionStepResponse.commit:type_name -> parakv.v1.CommitResponse
-	14, // 21: parakv.v1.Request.commit_batch:type_name -> parakv.v1.CommitBatchRequest
-	17, // 22: parakv.v1.Request.get:type_name -> parakv.v1.GetRequest
-	19, // 23: parakv.v1.Request.scan:type_name -> parakv.v1.ScanRequest
-	21, // 24: parakv.v1.Request.open_snapshot:type_name -> parakv.v1.OpenSnapshotRequest
-	23, // 25: parakv.v1.Request.get_outcome:type_name -> parakv.v1.GetOutcomeRequest
-	28, // 26: parakv.v1.Request.step:type_name -> parakv.v1.TransactionStep
-	36, // 27: parakv.v1.Response.error:type_name -> parakv.v1.Error
-	15, // 28: parakv.v1.Response.commit_batch:type_name -> parakv.v1.CommitResponse
-	18, // 29: parakv.v1.Response.get:type_name -> parakv.v1.GetResponse
-	20, // 30: parakv.v1.Response.scan:type_name -> parakv.v1.ScanResponse
-	22, // 31: parakv.v1.Response.open_snapshot:type_name -> parakv.v1.OpenSnapshotResponse
-	24, // 32: parakv.v1.Response.get_outcome:type_name -> parakv.v1.GetOutcomeResponse
-	29, // 33: parakv.v1.Response.step:type_name -> parakv.v1.TransactionStepResponse
-	30, // 34: parakv.v1.RequestFrame.requests:type_name -> parakv.v1.Request
-	31, // 35: parakv.v1.ResponseFrame.responses:type_name -> parakv.v1.Response
-	0,  // 36: parakv.v1.FailedCondition.operation_type:type_name -> parakv.v1.OperationType
-	4,  // 37: parakv.v1.FailedCondition.failure:type_name -> parakv.v1.ConditionFailure
-	3,  // 38: parakv.v1.Error.reason:type_name -> parakv.v1.ErrorReason
-	34, // 39: parakv.v1.Error.condition:type_name -> parakv.v1.FailedCondition
-	35, // 40: parakv.v1.Error.limit:type_name -> parakv.v1.ExceededLimit
-	10, // 41: parakv.v1.KeyValue.GetCluster:input_type -> parakv.v1.GetClusterRequest
-	12, // 42: parakv.v1.KeyValue.CreateTransactionId:input_type -> parakv.v1.CreateTransactionIdRequest
-	14, // 43: parakv.v1.KeyValue.CommitBatch:input_type -> parakv.v1.CommitBatchRequest
-	17, // 44: parakv.v1.KeyValue.Get:input_type -> parakv.v1.GetRequest
-	19, // 45: parakv.v1.KeyValue.Scan:input_type -> parakv.v1.ScanRequest
-	21, // 46: parakv.v1.KeyValue.OpenSnapshot:input_type -> parakv.v1.OpenSnapshotRequest
-	23, // 47: parakv.v1.KeyValue.GetOutcome:input_type -> parakv.v1.GetOutcomeRequest
-	28, // 48: parakv.v1.KeyValue.Transact:input_type -> parakv.v1.TransactionStep
-	32, // 49: parakv.v1.KeyValue.Multiplex:input_type -> parakv.v1.RequestFrame
-	11, // 50: parakv.v1.KeyValue.GetCluster:output_type -> parakv.v1.GetClusterResponse
-	13, // 51: parakv.v1.KeyValue.CreateTransactionId:output_type -> parakv.v1.CreateTransactionIdResponse
-	15, // 52: parakv.v1.KeyValue.CommitBatch:output_type -> parakv.v1.CommitResponse
-	18, // 53: parakv.v1.KeyValue.Get:output_type -> parakv.v1.GetResponse
-	20, // 54: parakv.v1.KeyValue.Scan:output_type -> parakv.v1.ScanResponse
-	22, // 55: parakv.v1.KeyValue.OpenSnapshot:output_type -> parakv.v1.OpenSnapshotResponse
-	24, // 56: parakv.v1.KeyValue.GetOutcome:output_type -> parakv.v1.GetOutcomeResponse
-	29, // 57: parakv.v1.KeyValue.Transact:output_type -> parakv.v1.TransactionStepResponse
-	33, // 58: parakv.v1.KeyValue.Multiplex:output_type -> parakv.v1.ResponseFrame
-	50, // [50:59] is the sub-list for method output_type
-	41, // [41:50] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	8,  // 1: parakv.v1.Operation.wide_bounds:type_name -> parakv.v1.WideBounds
+	1,  // 2: parakv.v1.TransactionOptions.commit_protocol:type_name -> parakv.v1.CommitProtocol
+	10, // 3: parakv.v1.GetClusterResponse.nodes:type_name -> parakv.v1.NodeAddress
+	7,  // 4: parakv.v1.CommitBatchRequest.operations:type_name -> parakv.v1.Operation
+	9,  // 5: parakv.v1.CommitBatchRequest.options:type_name -> parakv.v1.TransactionOptions
+	17, // 6: parakv.v1.CommitResponse.balances:type_name -> parakv.v1.ReturnedBalance
+	6,  // 7: parakv.v1.GetResponse.rows:type_name -> parakv.v1.Row
+	5,  // 8: parakv.v1.ScanRequest.span:type_name -> parakv.v1.Span
+	6,  // 9: parakv.v1.ScanResponse.rows:type_name -> parakv.v1.Row
+	5,  // 10: parakv.v1.OpenSnapshotRequest.spans:type_name -> parakv.v1.Span
+	2,  // 11: parakv.v1.GetOutcomeResponse.outcome:type_name -> parakv.v1.Outcome
+	9,  // 12: parakv.v1.BeginTransaction.options:type_name -> parakv.v1.TransactionOptions
+	26, // 13: parakv.v1.TransactionStep.begin:type_name -> parakv.v1.BeginTransaction
+	7,  // 14: parakv.v1.TransactionStep.operations:type_name -> parakv.v1.Operation
+	18, // 15: parakv.v1.TransactionStep.get:type_name -> parakv.v1.GetRequest
+	20, // 16: parakv.v1.TransactionStep.scan:type_name -> parakv.v1.ScanRequest
+	27, // 17: parakv.v1.TransactionStep.commit:type_name -> parakv.v1.CommitTransaction
+	28, // 18: parakv.v1.TransactionStep.rollback:type_name -> parakv.v1.RollbackTransaction
+	19, // 19: parakv.v1.TransactionStepResponse.get:type_name -> parakv.v1.GetResponse
+	21, // 20: parakv.v1.TransactionStepResponse.scan:type_name -> parakv.v1.ScanResponse
+	16, // 21: parakv.v1.TransactionStepResponse.commit:type_name -> parakv.v1.CommitResponse
+	15, // 22: parakv.v1.Request.commit_batch:type_name -> parakv.v1.CommitBatchRequest
+	18, // 23: parakv.v1.Request.get:type_name -> parakv.v1.GetRequest
+	20, // 24: parakv.v1.Request.scan:type_name -> parakv.v1.ScanRequest
+	22, // 25: parakv.v1.Request.open_snapshot:type_name -> parakv.v1.OpenSnapshotRequest
+	24, // 26: parakv.v1.Request.get_outcome:type_name -> parakv.v1.GetOutcomeRequest
+	29, // 27: parakv.v1.Request.step:type_name -> parakv.v1.TransactionStep
+	37, // 28: parakv.v1.Response.error:type_name -> parakv.v1.Error
+	16, // 29: parakv.v1.Response.commit_batch:type_name -> parakv.v1.CommitResponse
+	19, // 30: parakv.v1.Response.get:type_name -> parakv.v1.GetResponse
+	21, // 31: parakv.v1.Response.scan:type_name -> parakv.v1.ScanResponse
+	23, // 32: parakv.v1.Response.open_snapshot:type_name -> parakv.v1.OpenSnapshotResponse
+	25, // 33: parakv.v1.Response.get_outcome:type_name -> parakv.v1.GetOutcomeResponse
+	30, // 34: parakv.v1.Response.step:type_name -> parakv.v1.TransactionStepResponse
+	31, // 35: parakv.v1.RequestFrame.requests:type_name -> parakv.v1.Request
+	32, // 36: parakv.v1.ResponseFrame.responses:type_name -> parakv.v1.Response
+	0,  // 37: parakv.v1.FailedCondition.operation_type:type_name -> parakv.v1.OperationType
+	4,  // 38: parakv.v1.FailedCondition.failure:type_name -> parakv.v1.ConditionFailure
+	3,  // 39: parakv.v1.Error.reason:type_name -> parakv.v1.ErrorReason
+	35, // 40: parakv.v1.Error.condition:type_name -> parakv.v1.FailedCondition
+	36, // 41: parakv.v1.Error.limit:type_name -> parakv.v1.ExceededLimit
+	11, // 42: parakv.v1.KeyValue.GetCluster:input_type -> parakv.v1.GetClusterRequest
+	13, // 43: parakv.v1.KeyValue.CreateTransactionId:input_type -> parakv.v1.CreateTransactionIdRequest
+	15, // 44: parakv.v1.KeyValue.CommitBatch:input_type -> parakv.v1.CommitBatchRequest
+	18, // 45: parakv.v1.KeyValue.Get:input_type -> parakv.v1.GetRequest
+	20, // 46: parakv.v1.KeyValue.Scan:input_type -> parakv.v1.ScanRequest
+	22, // 47: parakv.v1.KeyValue.OpenSnapshot:input_type -> parakv.v1.OpenSnapshotRequest
+	24, // 48: parakv.v1.KeyValue.GetOutcome:input_type -> parakv.v1.GetOutcomeRequest
+	29, // 49: parakv.v1.KeyValue.Transact:input_type -> parakv.v1.TransactionStep
+	33, // 50: parakv.v1.KeyValue.Multiplex:input_type -> parakv.v1.RequestFrame
+	12, // 51: parakv.v1.KeyValue.GetCluster:output_type -> parakv.v1.GetClusterResponse
+	14, // 52: parakv.v1.KeyValue.CreateTransactionId:output_type -> parakv.v1.CreateTransactionIdResponse
+	16, // 53: parakv.v1.KeyValue.CommitBatch:output_type -> parakv.v1.CommitResponse
+	19, // 54: parakv.v1.KeyValue.Get:output_type -> parakv.v1.GetResponse
+	21, // 55: parakv.v1.KeyValue.Scan:output_type -> parakv.v1.ScanResponse
+	23, // 56: parakv.v1.KeyValue.OpenSnapshot:output_type -> parakv.v1.OpenSnapshotResponse
+	25, // 57: parakv.v1.KeyValue.GetOutcome:output_type -> parakv.v1.GetOutcomeResponse
+	30, // 58: parakv.v1.KeyValue.Transact:output_type -> parakv.v1.TransactionStepResponse
+	34, // 59: parakv.v1.KeyValue.Multiplex:output_type -> parakv.v1.ResponseFrame
+	51, // [51:60] is the sub-list for method output_type
+	42, // [42:51] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_key_value_proto_init() }
@@ -3195,18 +3283,18 @@ func file_parakv_v1_key_value_proto_init() {
 		return
 	}
 	file_parakv_v1_key_value_proto_msgTypes[2].OneofWrappers = []any{}
-	file_parakv_v1_key_value_proto_msgTypes[23].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[24].OneofWrappers = []any{
 		(*TransactionStep_Get)(nil),
 		(*TransactionStep_Scan)(nil),
 		(*TransactionStep_Commit)(nil),
 		(*TransactionStep_Rollback)(nil),
 	}
-	file_parakv_v1_key_value_proto_msgTypes[24].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[25].OneofWrappers = []any{
 		(*TransactionStepResponse_Get)(nil),
 		(*TransactionStepResponse_Scan)(nil),
 		(*TransactionStepResponse_Commit)(nil),
 	}
-	file_parakv_v1_key_value_proto_msgTypes[25].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[26].OneofWrappers = []any{
 		(*Request_CommitBatch)(nil),
 		(*Request_Get)(nil),
 		(*Request_Scan)(nil),
@@ -3214,7 +3302,7 @@ func file_parakv_v1_key_value_proto_init() {
 		(*Request_GetOutcome)(nil),
 		(*Request_Step)(nil),
 	}
-	file_parakv_v1_key_value_proto_msgTypes[26].OneofWrappers = []any{
+	file_parakv_v1_key_value_proto_msgTypes[27].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_CommitBatch)(nil),
 		(*Response_Get)(nil),
@@ -3229,7 +3317,7 @@ func file_parakv_v1_key_value_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_key_value_proto_rawDesc), len(file_parakv_v1_key_value_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

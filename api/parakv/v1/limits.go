@@ -127,17 +127,16 @@ func describeInvalidOperation(operation *Operation) string {
 	switch {
 	case operationType < OperationType_OPERATION_TYPE_PUT || operationType > OperationType_OPERATION_TYPE_CHECK_ABSENT:
 		return "type=" + operationType.String() + " is not an operation type"
-	case !takesValue && len(operation.Value) > 0:
-		return "value is set, but type=" + operationType.String() + " takes none"
-	case operationType != OperationType_OPERATION_TYPE_ADD &&
-		(operation.Delta != 0 || operation.Minimum != nil || operation.AllowNegative || operation.CreateIfAbsent):
-		return "delta, minimum, allow_negative and create_if_absent apply only to OPERATION_TYPE_ADD"
-	case operation.WithResult && operationType != OperationType_OPERATION_TYPE_ADD:
-		return "with_result applies only to OPERATION_TYPE_ADD"
 	case operation.OriginalTimestamp != 0 && operationType != OperationType_OPERATION_TYPE_PUT_IF_ABSENT:
 		return "original_timestamp is set, but type=" + operationType.String() + " takes none"
-	case operation.Minimum != nil && operation.AllowNegative:
-		return "minimum and allow_negative are both set"
+	case operationType == OperationType_OPERATION_TYPE_ADD:
+		return describeInvalidAdd(operation)
+	case !takesValue && len(operation.Value) > 0:
+		return "value is set, but type=" + operationType.String() + " takes none"
+	case operation.Delta != 0 || operation.Minimum != nil || operation.AllowNegative || operation.CreateIfAbsent:
+		return "delta, minimum, allow_negative and create_if_absent apply only to OPERATION_TYPE_ADD"
+	case operation.Maximum != nil || operation.WideBounds != nil || operation.WithResult:
+		return "maximum, wide_bounds and with_result apply only to OPERATION_TYPE_ADD"
 	}
 	return ""
 }

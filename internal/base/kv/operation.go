@@ -2,63 +2,25 @@ package kv
 
 import (
 	"bytes"
-	"math"
-	"strconv"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 )
 
 // NoFailure is the result of an operation whose condition holds.
 const NoFailure = parakvv1.ConditionFailure_CONDITION_FAILURE_UNSPECIFIED
 
-// maxIntegerBytes is the length of the decimal text of math.MinInt64.
-const maxIntegerBytes = 20
-
-// ParseInteger parses canonical decimal text: no plus sign, leading zero or space.
-func ParseInteger(text []byte) (int64, bool) {
-	if len(text) > maxIntegerBytes {
-		return 0, false
-	}
-	value, err := strconv.ParseInt(string(text), 10, 64)
-	var canonical [maxIntegerBytes]byte
-	return value, err == nil && bytes.Equal(strconv.AppendInt(canonical[:0], value, 10), text)
-}
-
-// FormatInteger returns the text that ParseInteger accepts.
-func FormatInteger(value int64) []byte { return AppendInteger(nil, value) }
-
-// AppendInteger is FormatInteger into a buffer.
-func AppendInteger(buffer []byte, value int64) []byte { return strconv.AppendInt(buffer, value, 10) }
-
 // ReadInteger returns the version's integer value. An absent key counts as 0.
-func (v Version) ReadInteger() (int64, bool) {
+func (v Version) ReadInteger() (int128.Int, bool) {
 	if !v.Exists {
-		return 0, true
+		return int128.Int{}, true
 	}
-	return ParseInteger(v.Value)
+	return int128.ParseText(v.Value)
 }
 
-func addChecked(left, right int64) (sum int64, ok bool) {
-	sum = left + right
-	return sum, (sum > left) == (right > 0)
-}
-
-func subtractChecked(left, right int64) (difference int64, ok bool) {
-	difference = left - right
-	return difference, (difference < left) == (right > 0)
-}
-
-// getMinimum returns the lowest result that an Add permits.
-func getMinimum(operation *parakvv1.Operation) int64 {
-	switch {
-	case operation.Minimum != nil:
-		return *operation.Minimum
-	case operation.Delta < 0 && !operation.AllowNegative:
-		return 0
-	default:
-		return math.MinInt64
-	}
+func isWithin(value, lowest, highest int128.Int) bool {
+	return !value.IsLess(lowest) && !highest.IsLess(value)
 }
 
 // ApplyOperation defines the meaning of each operation. It returns the state of
@@ -96,16 +58,18 @@ func applyAdd(operation *parakvv1.Operation, current Version) (Version, parakvv1
 	if !current.Exists && !operation.CreateIfAbsent {
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_KEY_ABSENT
 	}
+	terms := operation.GetAddTerms()
 	value, isInteger := current.ReadInteger()
-	if !isInteger {
+	sum, fits := value.AddChecked(terms.Delta)
+	switch {
+	case !isInteger || !isWithin(value, terms.Lowest, terms.Highest):
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER
-	}
-	sum, fits := addChecked(value, operation.Delta)
-	if !fits {
+	case !fits || !isWithin(sum, terms.Lowest, terms.Highest):
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW
-	}
-	if sum < getMinimum(operation) {
+	case sum.IsLess(terms.Minimum):
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM
+	case terms.Maximum.IsLess(sum):
+		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_ABOVE_MAXIMUM
 	}
-	return Version{Exists: true, Value: FormatInteger(sum)}, NoFailure
+	return Version{Exists: true, Value: sum.AppendDecimal(nil)}, NoFailure
 }

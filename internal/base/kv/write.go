@@ -2,11 +2,11 @@ package kv
 
 import (
 	"bytes"
-	"math"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 )
 
 // Effect is what a committed Write does to its key.
@@ -49,8 +49,8 @@ type Write struct {
 	Key              []byte
 	Value            []byte
 	ExpectedValue    []byte
-	Delta            int64
-	Minimum, Maximum int64
+	Delta            int128.Int
+	Minimum, Maximum int128.Int
 	ReadVersion      hlc.Timestamp
 	// OriginalTimestamp is as in Version.
 	OriginalTimestamp hlc.Timestamp
@@ -75,7 +75,7 @@ func (w *Write) Code(c *codec.Codec) {
 	if c.Bytes(&w.Key); w.Effect == EffectPut {
 		c.Bytes(&w.Value)
 	} else if w.Effect == EffectAdd {
-		codec.Int(c, &w.Delta)
+		c.WideInt(&w.Delta)
 	}
 	if tag&originalTimestampFlag != 0 {
 		codec.Fixed(c, &w.OriginalTimestamp)
@@ -84,8 +84,8 @@ func (w *Write) Code(c *codec.Codec) {
 		c.Bytes(&w.ExpectedValue)
 	}
 	if w.Requires&RequireInteger != 0 {
-		c.Bound(&w.Minimum)
-		c.Bound(&w.Maximum)
+		c.WideBound(&w.Minimum)
+		c.WideBound(&w.Maximum)
 	}
 	if w.Requires&RequireVersion != 0 {
 		codec.Fixed(c, &w.ReadVersion)
@@ -100,10 +100,21 @@ func (w *Write) IsCommutative() bool {
 	return w.Effect == EffectAdd && w.Requires&^(RequireExists|RequireInteger) == 0
 }
 
+// IsWide reports whether the delta, or a committed value that the write accepts, may exceed 64 bits.
+func (w *Write) IsWide() bool {
+	if w.Requires&RequireInteger == 0 {
+		return false
+	}
+	_, isDeltaNarrow := w.Delta.ToInt64()
+	_, isMinimumNarrow := w.Minimum.ToInt64()
+	_, isMaximumNarrow := w.Maximum.ToInt64()
+	return !isDeltaNarrow || !isMinimumNarrow || !isMaximumNarrow
+}
+
 // Accepts reports whether committed meets all conditions but RequireVersion.
 func (w *Write) Accepts(committed Version) bool {
 	if w.Requires&RequireInteger != 0 {
-		if value, ok := committed.ReadInteger(); !ok || value < w.Minimum || value > w.Maximum {
+		if value, ok := committed.ReadInteger(); !ok || !isWithin(value, w.Minimum, w.Maximum) {
 			return false
 		}
 	}
@@ -125,14 +136,14 @@ func (w *Write) Apply(committed Version) Version {
 		return Version{}
 	case EffectAdd:
 		value, _ := committed.ReadInteger()
-		return Version{Exists: true, Value: FormatInteger(value + w.Delta)}
+		return Version{Exists: true, Value: value.Add(w.Delta).AppendDecimal(nil)}
 	default:
 		return committed
 	}
 }
 
 // Fold appends an operation to the write. It returns false if the operations
-// so far fail for every committed state, or if their deltas sum past int64.
+// so far fail for every committed state, or if their deltas sum past 128 bits.
 func (w *Write) Fold(operation *parakvv1.Operation) bool {
 	if w.Overwrites() {
 		next, failure := ApplyOperation(operation, w.Apply(Version{}))
@@ -158,7 +169,7 @@ func (w *Write) Fold(operation *parakvv1.Operation) bool {
 		}
 	case parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE:
 		if followsAdd {
-			expected, isInteger := ParseInteger(operation.Value)
+			expected, isInteger := int128.ParseText(operation.Value)
 			return isInteger && w.boundResult(expected, expected)
 		}
 		contradicts := w.Requires&RequireValue != 0 && !bytes.Equal(w.ExpectedValue, operation.Value)
@@ -166,22 +177,30 @@ func (w *Write) Fold(operation *parakvv1.Operation) bool {
 		w.ExpectedValue = operation.Value
 		return !contradicts
 	default:
-		if !followsAdd {
-			w.Effect, w.Minimum, w.Maximum = EffectAdd, math.MinInt64, math.MaxInt64
-			w.Requires |= RequireInteger
-			if !operation.CreateIfAbsent {
-				w.Requires |= RequireExists
-			}
-		}
-		var fits bool
-		w.Delta, fits = addChecked(w.Delta, operation.Delta)
-		return fits && w.boundResult(getMinimum(operation), math.MaxInt64)
+		return w.foldAdd(operation)
 	}
 	return true
 }
 
+// foldAdd turns the range of the add's integer type into bounds like any other, so adds of both widths commute.
+func (w *Write) foldAdd(add *parakvv1.Operation) bool {
+	terms := add.GetAddTerms()
+	if w.Effect != EffectAdd {
+		w.Effect, w.Minimum, w.Maximum = EffectAdd, terms.Lowest, terms.Highest
+		w.Requires |= RequireInteger
+		if !add.CreateIfAbsent {
+			w.Requires |= RequireExists
+		}
+	} else if !w.boundResult(terms.Lowest, terms.Highest) {
+		return false
+	}
+	var fits bool
+	w.Delta, fits = w.Delta.AddChecked(terms.Delta)
+	return fits && w.boundResult(terms.Minimum, terms.Maximum)
+}
+
 func (w *Write) overwrite(next Version) {
-	w.Effect, w.Value, w.Delta, w.OriginalTimestamp = EffectDelete, next.Value, 0, next.OriginalTimestamp
+	w.Effect, w.Value, w.Delta, w.OriginalTimestamp = EffectDelete, next.Value, int128.Int{}, next.OriginalTimestamp
 	if next.Exists {
 		w.Effect = EffectPut
 	}
@@ -189,16 +208,16 @@ func (w *Write) overwrite(next Version) {
 
 // boundResult narrows the permitted committed values to those for which the sum
 // with Delta is from lowest to highest, and reports whether any remain.
-func (w *Write) boundResult(lowest, highest int64) bool {
-	if minimum, fits := subtractChecked(lowest, w.Delta); fits {
-		w.Minimum = max(w.Minimum, minimum)
-	} else if w.Delta < 0 {
+func (w *Write) boundResult(lowest, highest int128.Int) bool {
+	if minimum, fits := lowest.SubtractChecked(w.Delta); fits {
+		w.Minimum = int128.Max(w.Minimum, minimum)
+	} else if w.Delta.IsNegative() {
 		return false
 	}
-	if maximum, fits := subtractChecked(highest, w.Delta); fits {
-		w.Maximum = min(w.Maximum, maximum)
-	} else if w.Delta > 0 {
+	if maximum, fits := highest.SubtractChecked(w.Delta); fits {
+		w.Maximum = int128.Min(w.Maximum, maximum)
+	} else if !w.Delta.IsNegative() {
 		return false
 	}
-	return w.Minimum <= w.Maximum
+	return !w.Maximum.IsLess(w.Minimum)
 }

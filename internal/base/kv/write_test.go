@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 )
 
 // The integers are closed under most small sums, so bounds are often met exactly.
@@ -17,11 +18,25 @@ var sampleIntegers = []int64{
 
 func listSampleVersions() []Version {
 	versions := []Version{{}, {Exists: true}, {Exists: true, Value: []byte("text")}, {Exists: true, Value: []byte("01")}}
-	for _, value := range sampleIntegers {
-		versions = append(versions, Version{Exists: true, Value: FormatInteger(value)})
+	for _, value := range wideTexts {
+		versions = append(versions, Version{Exists: true, Value: []byte(value)})
 	}
 	return versions
 }
+
+// wideTexts has sampleIntegers, and the neighbors of the limits of 64 and 128 bits.
+var wideTexts = func() (texts []string) {
+	for _, value := range sampleIntegers {
+		texts = append(texts, int128.FromInt64(value).String())
+	}
+	for offset := range int64(2) {
+		step := int128.FromInt64(offset)
+		for _, value := range []int128.Int{int128.MaxValue.Subtract(step), int128.MinValue.Add(step), step.Add(int128.Int{Low: 1 << 63}), step.Subtract(int128.Int{Low: 1<<63 + 2})} {
+			texts = append(texts, value.String())
+		}
+	}
+	return texts
+}()
 
 func sampleElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
@@ -38,18 +53,32 @@ func generateOperation(random *rand.Rand, versions []Version) *parakvv1.Operatio
 	case 1:
 		add.Minimum = new(sampleElement(random, sampleIntegers))
 	}
+	if random.IntN(4) == 0 {
+		add.Maximum = new(sampleElement(random, sampleIntegers))
+	}
+	if random.IntN(3) == 0 {
+		add.Delta, add.Value = 0, []byte(sampleElement(random, wideTexts))
+		if add.Minimum != nil {
+			add.Minimum, add.Maximum = nil, nil
+			add.WideBounds = &parakvv1.WideBounds{Minimum: sampleElement(random, wideTexts), Maximum: sampleElement(random, wideTexts)}
+		}
+	}
 	return add
 }
 
 // hasDeltaOverflow reports whether the deltas before the first overwrite sum
-// past int64, which Fold may reject although some committed value permits it.
+// past 128 bits, which Fold may reject although some committed value permits it.
 func hasDeltaOverflow(operations []*parakvv1.Operation) bool {
 	sum := new(big.Int)
 	for _, operation := range operations {
 		if operation.Type <= parakvv1.OperationType_OPERATION_TYPE_DELETE {
 			return false
 		}
-		if !sum.Add(sum, big.NewInt(operation.Delta)).IsInt64() {
+		if operation.Type != parakvv1.OperationType_OPERATION_TYPE_ADD {
+			continue
+		}
+		delta, _ := new(big.Int).SetString(operation.GetAddTerms().Delta.String(), 10)
+		if _, fits := int128.ParseText(sum.Add(sum, delta).Append(nil, 10)); !fits {
 			return true
 		}
 	}
@@ -58,7 +87,7 @@ func hasDeltaOverflow(operations []*parakvv1.Operation) bool {
 
 func TestFoldedWriteEqualsSequentialOperations(t *testing.T) {
 	random, versions := rand.New(rand.NewPCG(1, 1)), listSampleVersions()
-	for range 50_000 {
+	for range 100_000 {
 		var operations []*parakvv1.Operation
 		write, isFolded := Write{}, true
 		for length := 1 + random.IntN(5); isFolded && len(operations) < length; {

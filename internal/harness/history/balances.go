@@ -21,12 +21,12 @@ type account struct {
 
 type deltaSums struct{ credits, debits big.Int }
 
-func (s *deltaSums) addDelta(delta int64) {
+func (s *deltaSums) addDelta(delta *big.Int) {
 	sum := &s.credits
-	if delta < 0 {
+	if delta.Sign() < 0 {
 		sum = &s.debits
 	}
-	sum.Add(sum, big.NewInt(delta))
+	sum.Add(sum, delta)
 }
 
 // checkBalances bounds each read and decline of an account without using timestamps: it
@@ -37,10 +37,10 @@ func (c *checker) checkBalances() {
 	var events timeline
 	for _, t := range c.writers {
 		events.addAction(t.Invoked, phaseInvocation, func() {
-			visitDeltas(t, accounts, func(a *account, delta int64) { a.invoked.addDelta(delta) })
+			visitDeltas(t, accounts, func(a *account, delta *big.Int) { a.invoked.addDelta(delta) })
 		})
 		events.addAction(t.acknowledged, phaseCompletion, func() {
-			visitDeltas(t, accounts, func(a *account, delta int64) { a.acknowledged.addDelta(delta) })
+			visitDeltas(t, accounts, func(a *account, delta *big.Int) { a.acknowledged.addDelta(delta) })
 		})
 	}
 	for _, t := range c.transactions {
@@ -70,8 +70,8 @@ func (c *checker) addBalanceCheck(events *timeline, t *transaction, a *account, 
 	events.addAction(completed, phaseCompletion, func() {
 		lowest.Add(&lowest, &a.invoked.debits)
 		highest.Add(&highest, &a.invoked.credits)
-		balance, isInteger := parseBalance(read)
-		if value := big.NewInt(balance); !isInteger || value.Cmp(&lowest) < 0 || value.Cmp(&highest) > 0 {
+		balance, isInteger := parseWideBalance(read)
+		if !isInteger || balance.Cmp(&lowest) < 0 || balance.Cmp(&highest) > 0 {
 			c.addViolation(KindBalance, t, "read key=%q value=%v, expected %v to %v", key, read, &lowest, &highest)
 		}
 	})
@@ -96,7 +96,7 @@ func (c *checker) findAccounts() []*account {
 	for _, t := range c.writers {
 		for key, operation := range t.walkOperations() {
 			if a := accounts[key]; a != nil && operation.isOverwrite() {
-				_, isInteger := parseBalance(content{operation.Value, true})
+				_, isInteger := parseWideBalance(content{operation.Value, true})
 				a.excluded = a.excluded || a.opening != nil || !isInteger || t.acknowledged >= a.firstAddInvoked
 				a.opening = t
 			}
@@ -110,14 +110,14 @@ func (c *checker) findAccounts() []*account {
 	return accounts
 }
 
-func visitDeltas(t *transaction, accounts []*account, visit func(*account, int64)) {
+func visitDeltas(t *transaction, accounts []*account, visit func(*account, *big.Int)) {
 	for key, operation := range t.walkOperations() {
 		switch a := accounts[key]; {
 		case a == nil:
 		case operation.Type == OperationAdd:
-			visit(a, operation.Delta)
+			visit(a, operation.getWideDelta())
 		case operation.isPut():
-			openingBalance, _ := parseBalance(content{operation.Value, true})
+			openingBalance, _ := parseWideBalance(content{operation.Value, true})
 			visit(a, openingBalance)
 		}
 	}

@@ -85,13 +85,14 @@ const (
 
 // Operation is a write or a condition, with the fields as the client set them.
 type Operation struct {
-	Key, Value     string
-	Delta, Minimum int64
-	Type           OperationType
-	HasMinimum     bool
-	AllowNegative  bool
-	CreateIfAbsent bool
-	WithResult     bool
+	Key, Value              string
+	Delta, Minimum, Maximum int64
+	Wide                    *WideAmounts
+	Type                    OperationType
+	HasMinimum, HasMaximum  bool
+	AllowNegative           bool
+	CreateIfAbsent          bool
+	WithResult              bool
 }
 
 // Read is the result of one Get or Scan.
@@ -142,6 +143,7 @@ const (
 	FailureKeyAbsent     Failure = "key_absent"
 	FailureValueMismatch Failure = "value_mismatch"
 	FailureBelowMinimum  Failure = "below_minimum"
+	FailureAboveMaximum  Failure = "above_maximum"
 	FailureNotAnInteger  Failure = "not_an_integer"
 	FailureOverflow      Failure = "overflow"
 )

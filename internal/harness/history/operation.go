@@ -60,6 +60,9 @@ func (o Operation) addTo(before content) (content, Failure) {
 	if !before.exists && !o.CreateIfAbsent {
 		return before, FailureKeyAbsent
 	}
+	if o.Wide != nil {
+		return o.addWideTo(before)
+	}
 	balance, isInteger := parseBalance(before)
 	if !isInteger {
 		return before, FailureNotAnInteger
@@ -71,6 +74,9 @@ func (o Operation) addTo(before content) (content, Failure) {
 	after := content{strconv.FormatInt(balance, 10), true}
 	if balance < o.getMinimum() {
 		return after, FailureBelowMinimum
+	}
+	if o.HasMaximum && balance > o.Maximum {
+		return after, FailureAboveMaximum
 	}
 	return after, ""
 }

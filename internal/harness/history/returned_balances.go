@@ -23,7 +23,7 @@ func (v *view) describeWrongBalances(t *transaction) string {
 		}
 		state, balance := v.getVersion(t.operationKeys[index]).content, ReturnedBalance{OperationIndex: index}
 		isExcused := t.MayLackBalances && len(expected) < len(t.Balances) && t.Balances[len(expected)].Value == ""
-		if _, isInteger := parseBalance(state); isInteger && !isExcused {
+		if _, isInteger := parseWideBalance(state); isInteger && !isExcused {
 			balance.Value = state.value
 		}
 		expected = append(expected, balance)

@@ -21,6 +21,7 @@ var failures = map[parakvv1.ConditionFailure]history.Failure{
 	parakvv1.ConditionFailure_CONDITION_FAILURE_KEY_ABSENT:     history.FailureKeyAbsent,
 	parakvv1.ConditionFailure_CONDITION_FAILURE_VALUE_MISMATCH: history.FailureValueMismatch,
 	parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM:  history.FailureBelowMinimum,
+	parakvv1.ConditionFailure_CONDITION_FAILURE_ABOVE_MAXIMUM:  history.FailureAboveMaximum,
 	parakvv1.ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER: history.FailureNotAnInteger,
 	parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW:       history.FailureOverflow,
 }
@@ -45,6 +46,12 @@ func encodeOperations(operations []history.Operation) []*parakvv1.Operation {
 		}
 		if operation.HasMinimum {
 			encoded[index].Minimum = new(operation.Minimum)
+		}
+		if operation.HasMaximum {
+			encoded[index].Maximum = new(operation.Maximum)
+		}
+		if operation.Wide != nil {
+			encodeWideAmounts(operation.Wide, encoded[index])
 		}
 	}
 	return encoded

@@ -10,6 +10,7 @@ import (
 // change cannot stop testing one unnoticed. Each value is at most a tenth of the count in
 // two ranges of 32 seeds. The package hazards covers the paths that are rarer than these.
 var minPathCounts = map[string]uint64{
+	"client.CONDITION_FAILURE_ABOVE_MAXIMUM":  5,
 	"client.CONDITION_FAILURE_BELOW_MINIMUM":  50,
 	"client.CONDITION_FAILURE_KEY_ABSENT":     20,
 	"client.CONDITION_FAILURE_KEY_EXISTS":     50,

@@ -19,7 +19,9 @@ const (
 	kindAccount keyKind = "account"
 	// kindExtreme is a balance near the limits of int64.
 	kindExtreme keyKind = "extreme"
-	kindList    keyKind = "list"
+	// kindLarge is a balance for adds of 128 bits.
+	kindLarge keyKind = "large"
+	kindList  keyKind = "list"
 	// kindRegister takes every operation, with few distinct values.
 	kindRegister keyKind = "register"
 	// kindUnique is written at most once, with a value that names its transaction.
@@ -112,7 +114,7 @@ func (c *client) sampleKey(kind keyKind) string {
 func (c *client) sampleReadKeys() []string {
 	keys := make([]string, sampleElement(c.random, 1, 1, 2, 3, 6))
 	for index := range keys {
-		keys[index] = c.sampleKey(sampleElement(c.random, kindAccount, kindAccount, kindExtreme, kindList, kindRegister))
+		keys[index] = c.sampleKey(sampleElement(c.random, kindAccount, kindAccount, kindExtreme, kindLarge, kindList, kindRegister))
 	}
 	return keys
 }
@@ -191,7 +193,7 @@ func (c *client) generateOperations(count int) []history.Operation {
 func (c *client) generateOperation() history.Operation {
 	r := c.random
 	key, value := c.sampleKey(kindRegister), sampleElement(r, "", "0", "1", "1", "7", "07")
-	switch r.IntN(14) {
+	switch r.IntN(16) {
 	case 0, 1, 2:
 		return c.sampleAdd(c.sampleKey(kindAccount))
 	case 3:
@@ -210,6 +212,8 @@ func (c *client) generateOperation() history.Operation {
 		return history.Operation{Type: sampleElement(r, history.OperationCheckExists, history.OperationCheckAbsent), Key: key}
 	case 12:
 		return history.Operation{Type: history.OperationCheckExists, Key: c.sampleKey(kindAccount)}
+	case 13, 14:
+		return c.sampleLargeAdd()
 	}
 	return c.createMarker()
 }
@@ -222,6 +226,8 @@ func (c *client) sampleAdd(key string) history.Operation {
 		add.AllowNegative = true
 	case 1:
 		add.HasMinimum, add.Minimum = true, int64(c.random.sampleInteger(-5, 8))
+	case 2:
+		add.HasMaximum, add.Maximum = true, int64(c.random.sampleInteger(0, 30))
 	}
 	return add
 }
@@ -234,6 +240,7 @@ func (c *client) openAccounts() {
 			extreme := sampleElement[int64](c.random, math.MaxInt64-5, math.MinInt64+5)
 			operations = append(operations,
 				history.Operation{Type: history.OperationPut, Key: formatKey(partition, kindAccount, number), Value: strconv.Itoa(c.random.IntN(30))},
+				history.Operation{Type: history.OperationPut, Key: formatKey(partition, kindLarge, number), Value: getLargeOpening(partition, number).String()},
 				history.Operation{Type: history.OperationPut, Key: formatKey(partition, kindExtreme, number), Value: strconv.FormatInt(extreme, 10)})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -21,7 +22,7 @@ func newEmptyCheckpoint() *checkpoint {
 func makeCheckpoint() *checkpoint {
 	state := groupstate.New(groupstate.NewWorkspace(nil, nil, 1<<10))
 	var entry command.EntryBuilder
-	entry.AddCommand(&command.Lock{LockTimestamp: 8, Prepare: command.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1}}, Staging: &command.Record{}}})
+	entry.AddCommand(&command.Lock{LockTimestamp: 8, Prepare: command.Prepare{Writes: []kv.Write{{Key: []byte("key"), Effect: kv.EffectAdd, Delta: int128.FromInt64(1)}}, Staging: &command.Record{}}})
 	entry.AddCommand(&command.Fence{ID: kv.TransactionID{Deadline: 10}})
 	if err := state.Apply(entry.Finish(9)); err != nil {
 		panic(err)

@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -185,12 +186,12 @@ func (m *Prepare) Code(c *codec.Codec) {
 // pending when it is applied. It saves each replica a lookup.
 type Base struct {
 	WriteIndex uint32
-	Value      int64
+	Value      int128.Int
 }
 
 func (m *Base) Code(c *codec.Codec) {
 	codec.Uint(c, &m.WriteIndex)
-	codec.Int(c, &m.Value)
+	c.WideInt(&m.Value)
 }
 
 // EncodedPrepare is a Prepare as its coordinator encoded it. During a finalization,

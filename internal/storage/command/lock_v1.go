@@ -40,15 +40,15 @@ func decodeWriteV1(write *kv.Write, c *codec.Codec) {
 	case kv.EffectPut:
 		c.Bytes(&write.Value)
 	case kv.EffectAdd:
-		codec.Int(c, &write.Delta)
+		c.WideInt(&write.Delta)
 	case kv.EffectNone, kv.EffectDelete:
 	}
 	if write.Requires&kv.RequireValue != 0 {
 		c.Bytes(&write.ExpectedValue)
 	}
 	if write.Requires&kv.RequireInteger != 0 {
-		codec.Int(c, &write.Minimum)
-		codec.Int(c, &write.Maximum)
+		c.WideInt(&write.Minimum)
+		c.WideInt(&write.Maximum)
 	}
 	if write.Requires&kv.RequireVersion != 0 {
 		codec.Fixed(c, &write.ReadVersion)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -16,12 +17,12 @@ var lockV1, _ = hex.DecodeString("2600000000000000200700000000000000ac0200000000
 	"05060000000000000000040000000000000010010109")
 
 func TestLockOfVersion1DecodesWhole(t *testing.T) {
-	expected := &command.Lock{LockTimestamp: 1 << 60, Bases: []command.Base{{WriteIndex: 1, Value: -5}}, Prepare: command.Prepare{
+	expected := &command.Lock{LockTimestamp: 1 << 60, Bases: []command.Base{{WriteIndex: 1, Value: int128.FromInt64(-5)}}, Prepare: command.Prepare{
 		Transaction: command.Transaction{ID: kv.TransactionID{Deadline: 1 << 61, Nonce: 7}, Incarnation: 300, Priority: 1 << 59, RecordKey: []byte("record")},
 		Sequence:    2, ReadSpans: []kv.Span{{Start: []byte("a"), End: []byte("b")}}, ReadTimestamp: 11, Generation: 4,
 		Writes: []kv.Write{
 			{Key: []byte("put"), Effect: kv.EffectPut, Value: []byte("new"), Requires: kv.RequireValue | kv.RequireVersion, ExpectedValue: []byte("old"), ReadVersion: 9, OriginalTimestamp: 8},
-			{Key: []byte("add"), Effect: kv.EffectAdd, Delta: -70, Requires: kv.RequireInteger | kv.RequireExists, Minimum: 70, Maximum: math.MaxInt64},
+			{Key: []byte("add"), Effect: kv.EffectAdd, Delta: int128.FromInt64(-70), Requires: kv.RequireInteger | kv.RequireExists, Minimum: int128.FromInt64(70), Maximum: int128.FromInt64(math.MaxInt64)},
 			{Key: []byte("delete"), Effect: kv.EffectDelete},
 		},
 		Staging: &command.Record{InFlight: []command.InFlightWrite{{Key: []byte("other"), Sequence: 3}}, LockKeys: [][]byte{[]byte("locked")}, DirectoryVersion: 5, MinTimestamp: 6},

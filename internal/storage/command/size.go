@@ -1,6 +1,9 @@
 package command
 
-import "github.com/lemonfield-pay/parakv/internal/base/limits"
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+)
 
 // CountBytes returns at least the encoded size of the Prepare's Lock command.
 func (m *Prepare) CountBytes() int {
@@ -8,6 +11,10 @@ func (m *Prepare) CountBytes() int {
 	for index := range m.Writes {
 		write := &m.Writes[index]
 		byteCount += len(write.Key) + len(write.Value) + len(write.ExpectedValue)
+		if write.IsWide() {
+			const integerCount = 4 // The delta, both bounds and the Base.
+			byteCount += integerCount * codec.MaxWideBytes
+		}
 	}
 	for _, span := range m.ReadSpans {
 		byteCount += len(span.Start) + len(span.End)

@@ -1,10 +1,10 @@
 package coordinator
 
 import (
-	"strconv"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/tracing"
@@ -96,11 +96,10 @@ func (t *transaction) getBalanceDeadline() time.Duration {
 
 // formatBalance returns "" unless version is an integer.
 func formatBalance(version kv.Version) string {
-	value, isInteger := kv.ParseInteger(version.Value)
-	if !isInteger {
+	if _, isInteger := int128.ParseText(version.Value); !isInteger {
 		return ""
 	}
-	return strconv.FormatInt(value, 10)
+	return string(version.Value)
 }
 
 func (t *transaction) finishBalanceRead() {

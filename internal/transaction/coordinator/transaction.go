@@ -265,7 +265,7 @@ func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
 		isLocalCheck := entry.write.Overwrites() && operation.Type >= parakvv1.OperationType_OPERATION_TYPE_CHECK_VALUE
 		if !entry.write.Fold(operation) {
 			t.abortForCondition(operation.Key, parakvv1.NewError(reasonInvalid,
-				"operation %d: the sum of the deltas on one key overflows a 64-bit integer", len(t.operations)-1))
+				"operation %d: the sum of the deltas on one key overflows a 128-bit integer", len(t.operations)-1))
 			return false
 		}
 		if !isLocalCheck {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
@@ -96,21 +97,21 @@ func (s *State) addUnstoredSums(query *mvcc.ChangeQuery, k *counter, remainingCo
 			return
 		}
 		remainingCount--
-		query.Unstored = append(query.Unstored, kv.Change{Timestamp: timestamp, Key: key, Value: kv.FormatInteger(base + sum)})
+		query.Unstored = append(query.Unstored, kv.Change{Timestamp: timestamp, Key: key, Value: base.Add(sum).AppendDecimal(nil)})
 	}
 }
 
 // iterateSumsAfter yields the timestamp of each delta above after, with the sum of all deltas through it.
-func (l *deltaList) iterateSumsAfter(after hlc.Timestamp) iter.Seq2[hlc.Timestamp, int64] {
-	return func(yield func(hlc.Timestamp, int64) bool) {
-		var sum int64
+func (l *deltaList) iterateSumsAfter(after hlc.Timestamp) iter.Seq2[hlc.Timestamp, int128.Int] {
+	return func(yield func(hlc.Timestamp, int128.Int) bool) {
+		var sum int128.Int
 		for _, chunk := range append(slices.Clip(l.chunks), makeDeltaChunk(l.tail)) {
 			if chunk.deltas[len(chunk.deltas)-1].timestamp <= after {
-				sum += chunk.sum
+				sum = sum.Add(chunk.sum)
 				continue
 			}
 			for _, d := range chunk.deltas {
-				sum += d.amount
+				sum = sum.Add(d.amount)
 				if d.timestamp > after && !yield(d.timestamp, sum) {
 					return
 				}

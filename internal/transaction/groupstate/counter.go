@@ -5,6 +5,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/queue"
@@ -26,7 +27,7 @@ type counter struct {
 	// deltas are committed but not stored.
 	deltas deltaList
 	// base caches the stored value below the first delta.
-	base    int64
+	base    int128.Int
 	hasBase bool
 	// isBacklogged is set while the counter is in counterSet.backlogged.
 	isBacklogged bool
@@ -73,7 +74,8 @@ func (s *State) addPending(lock *command.Lock) (k *counter) {
 		hasBase := len(bases) > 0 && int(bases[0].WriteIndex) == index
 		if k == nil {
 			k = s.freeCounters.Take()
-			if k.hasBase, k.base = false, 0; cap(k.pendingLockTimestamps) == 0 || max(cap(k.pendingLockTimestamps), cap(k.deltas.tail)) > maxRecycledAddCount {
+			k.hasBase, k.base = false, int128.Int{}
+			if cap(k.pendingLockTimestamps) == 0 || max(cap(k.pendingLockTimestamps), cap(k.deltas.tail)) > maxRecycledAddCount {
 				k.pendingLockTimestamps, k.deltas.tail = k.firstLockTimestamp[:0], k.firstDelta[:0]
 			}
 			k.key = append(k.shortKey[:0], write.Key...)
@@ -101,7 +103,7 @@ func (s *State) raisePendingAdds(raise *command.RaiseAdds) {
 	}
 }
 
-func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int64, metricSet *metrics.Set) {
+func (k *counter) insertDelta(timestamp hlc.Timestamp, amount int128.Int, metricSet *metrics.Set) {
 	if k.deltas.count > 0 && timestamp < k.deltas.getLastTimestamp() {
 		metricSet.Count(metrics.AddResolvedEarly)
 	}
@@ -126,7 +128,7 @@ func (s *State) removePendingAdd(k *counter, lockTimestamp hlc.Timestamp) {
 
 // getBase reads below the first delta or pending add, not the newest version, because a replay
 // finds later sums already stored.
-func (s *State) getBase(key []byte, k *counter) int64 {
+func (s *State) getBase(key []byte, k *counter) int128.Int {
 	if !k.hasBase {
 		k.base, _ = s.session.PeekVersion(key, k.getCompleteTimestamp()-1).ReadInteger()
 		k.hasBase = true
@@ -141,5 +143,5 @@ func (s *State) readUnstored(key []byte, at hlc.Timestamp, buffer []byte) (kv.Ve
 		return kv.Version{}, false
 	}
 	sum, timestamp := k.deltas.sumThrough(at)
-	return kv.Version{Timestamp: timestamp, Exists: true, Value: kv.AppendInteger(buffer, s.getBase(key, k)+sum)}, true
+	return kv.Version{Timestamp: timestamp, Exists: true, Value: s.getBase(key, k).Add(sum).AppendDecimal(buffer)}, true
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
@@ -68,7 +69,7 @@ func generateLog(seed uint64) []logStep {
 			}
 			lock.Prepare.Writes, lock.Prepare.OneEntry, resolved[clock] = []kv.Write{write}, true, write
 		default:
-			lock.Prepare.Writes = []kv.Write{{Key: []byte(key), Effect: kv.EffectAdd, Delta: random.Int64N(2001) - 1000}}
+			lock.Prepare.Writes = []kv.Write{{Key: []byte(key), Effect: kv.EffectAdd, Delta: int128.FromInt64(random.Int64N(2001) - 1000)}}
 			if base, _ := resolved.getVersion(key, clock).ReadInteger(); isAlone && random.IntN(2) == 0 {
 				lock.Bases = []command.Base{{Value: base}}
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/queue"
 )
 
@@ -14,13 +15,13 @@ const maxChunkDeltaCount = 2048
 
 type delta struct {
 	timestamp hlc.Timestamp
-	amount    int64
+	amount    int128.Int
 }
 
 // deltaChunk is not empty. Its array is immutable, so clones of a list share it.
 type deltaChunk struct {
 	deltas []delta
-	sum    int64
+	sum    int128.Int
 }
 
 // deltaList holds deltas in ascending order of timestamp. Only its encoding
@@ -30,7 +31,7 @@ type deltaList struct {
 	// tail follows the chunks, and is empty only if the list is.
 	tail  []delta
 	count int
-	sum   int64
+	sum   int128.Int
 }
 
 func makeDeltaChunk(deltas []delta) deltaChunk {
@@ -38,9 +39,9 @@ func makeDeltaChunk(deltas []delta) deltaChunk {
 }
 
 // sumAmounts may wrap around. The sum of a base and a prefix of its deltas is still exact.
-func sumAmounts(deltas []delta) (sum int64) {
+func sumAmounts(deltas []delta) (sum int128.Int) {
 	for _, d := range deltas {
-		sum += d.amount
+		sum = sum.Add(d.amount)
 	}
 	return sum
 }
@@ -69,7 +70,7 @@ func (l *deltaList) getFirstTimestamp() hlc.Timestamp {
 func (l *deltaList) getLastTimestamp() hlc.Timestamp { return l.tail[len(l.tail)-1].timestamp }
 
 func (l *deltaList) insertDelta(added delta) {
-	l.count, l.sum = l.count+1, l.sum+added.amount
+	l.count, l.sum = l.count+1, l.sum.Add(added.amount)
 	if len(l.chunks) == 0 || added.timestamp >= l.tail[0].timestamp {
 		if l.tail = slices.Insert(l.tail, countDeltasThrough(l.tail, added.timestamp), added); len(l.tail) == maxChunkDeltaCount {
 			l.chunks = append(l.chunks, makeDeltaChunk(slices.Clone(l.tail[:maxChunkDeltaCount/2])))
@@ -92,30 +93,30 @@ func (l *deltaList) insertDelta(added delta) {
 func (l *deltaList) removeFirstDeltas(count int) {
 	first := l.listFirstDeltas()
 	sum := sumAmounts(first[:count])
-	switch l.count, l.sum = l.count-count, l.sum-sum; {
+	switch l.count, l.sum = l.count-count, l.sum.Subtract(sum); {
 	case len(l.chunks) == 0:
 		l.chunks, l.tail = nil, queue.Delete(l.tail, 0, count)
 	case count == len(first):
 		l.chunks = queue.Delete(l.chunks, 0, 1)
 	default:
-		l.chunks[0] = deltaChunk{deltas: first[count:], sum: l.chunks[0].sum - sum}
+		l.chunks[0] = deltaChunk{deltas: first[count:], sum: l.chunks[0].sum.Subtract(sum)}
 	}
 }
 
 // sumThrough returns the sum of the deltas up to a timestamp, of which there must be one, and the timestamp of the last.
 // It starts at the end, because most reads are recent.
-func (l *deltaList) sumThrough(through hlc.Timestamp) (sum int64, last hlc.Timestamp) {
+func (l *deltaList) sumThrough(through hlc.Timestamp) (sum int128.Int, last hlc.Timestamp) {
 	sum, deltas := l.sum, l.tail
 	if deltas[0].timestamp > through {
-		sum -= sumAmounts(deltas)
+		sum = sum.Subtract(sumAmounts(deltas))
 		index := len(l.chunks) - 1
 		for ; l.chunks[index].deltas[0].timestamp > through; index-- {
-			sum -= l.chunks[index].sum
+			sum = sum.Subtract(l.chunks[index].sum)
 		}
 		deltas = l.chunks[index].deltas
 	}
 	count := countDeltasThrough(deltas, through)
-	return sum - sumAmounts(deltas[count:]), deltas[count-1].timestamp
+	return sum.Subtract(sumAmounts(deltas[count:])), deltas[count-1].timestamp
 }
 
 func (l *deltaList) cloneList() deltaList {
@@ -124,7 +125,7 @@ func (l *deltaList) cloneList() deltaList {
 
 func (d *delta) code(c *codec.Codec) {
 	codec.Fixed(c, &d.timestamp)
-	codec.Int(c, &d.amount)
+	c.WideInt(&d.amount)
 }
 
 // code decodes only into an empty list.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 )
 
 func TestDeltaListAndItsClonesAgreeWithASlice(t *testing.T) {
@@ -17,7 +18,7 @@ func TestDeltaListAndItsClonesAgreeWithASlice(t *testing.T) {
 	var model []delta
 	encodings := map[*deltaList][]byte{}
 	for step, timestamp := range random.Perm(timestampCount) {
-		added := delta{timestamp: hlc.Timestamp(timestamp), amount: random.Int64()}
+		added := delta{timestamp: hlc.Timestamp(timestamp), amount: int128.Int{High: random.Int64N(3) - 1, Low: random.Uint64()}}
 		list.insertDelta(added)
 		model = slices.Insert(model, countDeltasThrough(model, added.timestamp), added)
 		if step%100 != 99 {
@@ -25,7 +26,7 @@ func TestDeltaListAndItsClonesAgreeWithASlice(t *testing.T) {
 		}
 		index := random.IntN(len(model))
 		if sum, last := list.sumThrough(model[index].timestamp); sum != sumAmounts(model[:index+1]) || last != model[index].timestamp {
-			t.Fatalf("step=%d index=%d: sum=%d last=%d differ from the slice", step, index, sum, last)
+			t.Fatalf("step=%d index=%d: sum=%v last=%d differ from the slice", step, index, sum, last)
 		}
 		var encoder codec.Codec
 		codec.Slice(&encoder, &model, (*delta).code)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -24,7 +25,7 @@ func TestSizeCheckMatchesTheEncodedHandoverState(t *testing.T) {
 		"split lock":       makeLock(outside, nil, insidePut, outsidePut),
 		"staging record":   makeLock(inside, &command.Record{}, insidePut, outsidePut),
 		"committed record": &command.Decide{ID: testID, RecordKey: inside, Decision: command.MakeCommit(20), Record: &command.Record{}},
-		"pending add":      makeLock(outside, nil, kv.Write{Key: inside, Effect: kv.EffectAdd, Delta: 1}),
+		"pending add":      makeLock(outside, nil, kv.Write{Key: inside, Effect: kv.EffectAdd, Delta: int128.FromInt64(1)}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			checked, frozen := openState(t), openState(t)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 )
 
@@ -20,14 +21,14 @@ type Bases []keyBase
 
 type keyBase struct {
 	key   []byte
-	value int64
+	value int128.Int
 }
 
 // Code implements codec.Value.
 func (b *Bases) Code(c *codec.Codec) {
 	codec.Slice(c, (*[]keyBase)(b), func(base *keyBase, c *codec.Codec) {
 		c.Bytes(&base.key)
-		codec.Int(c, &base.value)
+		c.WideInt(&base.value)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -14,7 +15,7 @@ import (
 var (
 	// addWithoutBase makes a state read the base from its store.
 	addWithoutBase = &command.Lock{LockTimestamp: 10, Prepare: command.Prepare{
-		Transaction: command.Transaction{ID: testID}, Writes: []kv.Write{{Key: testKey, Effect: kv.EffectAdd, Delta: 5}},
+		Transaction: command.Transaction{ID: testID}, Writes: []kv.Write{{Key: testKey, Effect: kv.EffectAdd, Delta: int128.FromInt64(5)}},
 	}}
 	addCommit  = &command.Resolve{ID: testID, Decision: commandtest.MakeDecision(20)}
 	testFreeze = &command.Freeze{ID: 2, Target: 2, Spans: kv.MakeSpanSet([]kv.Span{{Start: testKey}})}

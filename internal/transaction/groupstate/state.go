@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hashtable"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
@@ -40,7 +41,7 @@ type Workspace struct {
 	freeExtras    hashtable.FreeList[extraTransactionState]
 	// buffers holds the encoded locks and records.
 	buffers       bufferpool.Pool
-	integerBuffer [20]byte
+	integerBuffer [int128.MaxTextBytes]byte
 }
 
 // NewWorkspace returns a Workspace that writes to session. pieceBytes is as in eventloop.Context.

@@ -106,8 +106,8 @@ func (s *State) storeFinalSums(k *counter, maxCount int) {
 				s.omitSum(k)
 				continue
 			}
-			k.base = s.getBase(k.key, k) + d.amount
-			s.storeVersion(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: kv.AppendInteger(s.integerBuffer[:0], k.base)}, false)
+			k.base = s.getBase(k.key, k).Add(d.amount)
+			s.storeVersion(k.key, kv.Version{Timestamp: d.timestamp, Exists: true, Value: k.base.AppendDecimal(s.integerBuffer[:0])}, false)
 		}
 		k.deltas.removeFirstDeltas(len(deltas))
 		if s.storedSumCount += len(deltas); s.storedSumCount > s.GetForcedSumLimit() {

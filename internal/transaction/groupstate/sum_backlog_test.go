@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -24,8 +25,8 @@ func TestEntryOfAnEarlierReleaseLeavesNoSumBacklog(t *testing.T) {
 		encoded[0] = version
 		testcheck.RequireNoError(t, state.Apply(encoded))
 		storedSum, _ := state.session.Get(testKey, hlc.MaxTimestamp).ReadInteger()
-		if lacksSums := storedSum != 100+5*addCount; lacksSums != expected || state.HasSumBacklog() != expected {
-			t.Errorf("version=%d: stored_sum=%d has_backlog=%t, expected has_backlog=%t", version, storedSum, state.HasSumBacklog(), expected)
+		if lacksSums := storedSum != int128.FromInt64(100+5*addCount); lacksSums != expected || state.HasSumBacklog() != expected {
+			t.Errorf("version=%d: stored_sum=%v has_backlog=%t, expected has_backlog=%t", version, storedSum, state.HasSumBacklog(), expected)
 		}
 	}
 }

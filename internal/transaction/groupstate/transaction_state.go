@@ -8,6 +8,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -25,7 +26,7 @@ type transactionState struct {
 	// soleCounter and soleDelta may be set if the only lock is one add, whose resolution
 	// then needs no decoding and no lookup. A counter outlives its pending adds.
 	soleCounter *counter
-	soleDelta   int64
+	soleDelta   int128.Int
 	// solePut may be set if the only lock is one put.
 	solePut solePut
 	// extra is nil for the usual single Lock without a record.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -259,7 +260,7 @@ func makeInsertion(key, value string) kv.Write {
 
 // makeAdd requires a result of at least 0.
 func makeAdd(key string, delta int64) kv.Write {
-	return kv.Write{Key: []byte(key), Effect: kv.EffectAdd, Delta: delta, Requires: kv.RequireInteger, Minimum: -delta, Maximum: math.MaxInt32}
+	return kv.Write{Key: []byte(key), Effect: kv.EffectAdd, Delta: int128.FromInt64(delta), Requires: kv.RequireInteger, Minimum: int128.FromInt64(-delta), Maximum: int128.FromInt64(math.MaxInt32)}
 }
 
 func makeFreshRead(key string) *wire.Read {

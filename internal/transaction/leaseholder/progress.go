@@ -180,9 +180,9 @@ func (l *Leaseholder) applyCommits(key []byte, at hlc.Timestamp, version kv.Vers
 	if commits[0].Writer == nil {
 		sum, _ := version.ReadInteger()
 		for index := range commits {
-			sum += commits[index].Delta
+			sum = sum.Add(commits[index].Delta)
 		}
-		return kv.Version{Timestamp: timestamp, Exists: true, Value: kv.FormatInteger(sum)}
+		return kv.Version{Timestamp: timestamp, Exists: true, Value: sum.AppendDecimal(nil)}
 	}
 	for _, commit := range commits {
 		if write := l.state.FindWrite(commit.Writer.Transaction.ID, key); write.Effect != kv.EffectNone {

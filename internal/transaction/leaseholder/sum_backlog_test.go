@@ -26,7 +26,8 @@ func (g *testGroup) commitAddsBehindPendingAdd(addCount int) (pending *wire.Prep
 
 func (g *testGroup) getStoredSum() int64 {
 	sum, _ := g.session.Get([]byte("fees"), hlc.MaxTimestamp).ReadInteger()
-	return sum
+	narrowSum, _ := sum.ToInt64()
+	return narrowSum
 }
 
 func TestEndOfAnOldAddStoresFewSumsPerEntry(t *testing.T) {
@@ -40,7 +41,8 @@ func TestEndOfAnOldAddStoresFewSumsPerEntry(t *testing.T) {
 	for storedSum := int64(0); storedSum < heldDeltaCount; storedSum = g.getStoredSum() {
 		g.leaseholder.FlushPaced()
 		g.applyOldestEntry()
-		sum, _ := g.session.Get([]byte("fees"), last).ReadInteger()
+		wideSum, _ := g.session.Get([]byte("fees"), last).ReadInteger()
+		sum, _ := wideSum.ToInt64()
 		if sum-storedSum > 3000 {
 			t.Fatalf("one entry stored sum_count=%d, expected at most 3000", sum-storedSum)
 		}

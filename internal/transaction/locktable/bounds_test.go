@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -26,10 +27,14 @@ func computeResult(committed kv.Version, others []kv.Write, add kv.Write) AddRes
 	if len(others) == 0 {
 		return AddAlone
 	}
-	bound := add
-	bound.Requires = kv.RequireInteger
-	if !slices.ContainsFunc(listOutcomes(committed, others), bound.Accepts) {
-		return AddRejected
+	// An add waits if the outcomes lie on both sides of its bounds, even if none lies between them.
+	for _, bound := range []kv.Write{
+		{Requires: kv.RequireInteger, Minimum: add.Minimum, Maximum: int128.MaxValue},
+		{Requires: kv.RequireInteger, Minimum: int128.MinValue, Maximum: add.Maximum},
+	} {
+		if !slices.ContainsFunc(listOutcomes(committed, others), bound.Accepts) {
+			return AddRejected
+		}
 	}
 	all := append([]kv.Write{add}, others...)
 	for index, checked := range all {
@@ -42,21 +47,33 @@ func computeResult(committed kv.Version, others []kv.Write, add kv.Write) AddRes
 	return AddAccepted
 }
 
-func sampleAdd(random *rand.Rand, origin int64) *parakvv1.Operation {
-	add := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_ADD, Delta: random.Int64N(11) - 5, CreateIfAbsent: random.IntN(2) == 0}
-	if origin == math.MaxInt64-8 || random.IntN(2) == 0 {
-		add.AllowNegative = true
-	} else {
-		add.Minimum = new(origin - random.Int64N(8))
+// sampleAdd returns only adds of 128 bits for an origin beyond 64 bits, and both widths for any other.
+func sampleAdd(random *rand.Rand, origin int128.Int) *parakvv1.Operation {
+	add := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_ADD, Delta: random.Int64N(11) - 5, CreateIfAbsent: random.IntN(2) == 0, AllowNegative: true}
+	narrowOrigin, isNarrow := origin.ToInt64()
+	offset, boundKind := random.Int64N(8), random.IntN(4)
+	switch {
+	case !isNarrow || random.IntN(4) == 0:
+		add.Delta, add.Value, add.WideBounds = 0, int128.FromInt64(add.Delta).AppendDecimal(nil), &parakvv1.WideBounds{}
+		if boundKind < 2 {
+			add.AllowNegative, add.WideBounds.Minimum = false, origin.Subtract(int128.FromInt64(offset)).String()
+		} else if boundKind == 2 {
+			add.WideBounds.Maximum = origin.Add(int128.FromInt64(offset)).String()
+		}
+	case boundKind < 2:
+		add.AllowNegative, add.Minimum = false, new(narrowOrigin-offset)
+	case boundKind == 2:
+		add.Maximum = new(narrowOrigin + offset)
 	}
 	return add
 }
 
 func TestAddResultEqualsEnumerationOfAllOutcomes(t *testing.T) {
 	random, resultCounts := rand.New(rand.NewPCG(1, 1)), map[AddResult]int{}
-	for round := range 3000 {
-		origin := []int64{0, math.MaxInt64 - 8, math.MinInt64 + 8}[round%3]
-		committed := kv.Version{Exists: origin != 0 || random.IntN(2) == 0, Value: kv.FormatInteger(origin)}
+	for round := range 5000 {
+		margin := int128.FromInt64(8)
+		origin := []int128.Int{{}, int128.FromInt64(math.MaxInt64 - 8), int128.FromInt64(math.MinInt64 + 8), int128.MaxValue.Subtract(margin), int128.MinValue.Add(margin)}[round%5]
+		committed := kv.Version{Exists: origin != int128.Int{} || random.IntN(2) == 0, Value: origin.AppendDecimal(nil)}
 		table, owners := New(&Pool{}), makeOwners(5)
 		pending := make([]kv.Write, len(owners))
 		for range 40 {

@@ -21,7 +21,7 @@ func (s *keyState) checkHolders() {
 			panic(fmt.Sprintf("key=%q has locks with mode=%d and mode=%d", s.key, previous.mode, l.mode))
 		case l.writeLockTimestamp != 0 && l.writeLockTimestamp < lockTimestamp:
 			panic(fmt.Sprintf("key=%q has lock_timestamp=%d after %d", s.key, l.writeLockTimestamp, lockTimestamp))
-		case l.mode == ModeAdd && (s.bounds.floor < l.add.floor || s.bounds.ceiling > l.add.ceiling):
+		case l.mode == ModeAdd && !isEnclosed(s.bounds.floor, s.bounds.ceiling, l.add.floor, l.add.ceiling):
 			panic(fmt.Sprintf("key=%q has bounds=%+v, which do not enforce add=%+v", s.key, s.bounds, l.add))
 		}
 		lockTimestamp = max(lockTimestamp, l.writeLockTimestamp)
@@ -30,8 +30,8 @@ func (s *keyState) checkHolders() {
 	if previous != s.last {
 		panic(fmt.Sprintf("key=%q has a last holder that does not end its list", s.key))
 	}
-	if previous != nil && previous.mode == ModeAdd && s.bounds.high-s.bounds.low != pending.high-pending.low {
-		panic(fmt.Sprintf("key=%q has bounds=%+v, but its adds have debits=%d and credits=%d", s.key, s.bounds, pending.low, pending.high))
+	if previous != nil && previous.mode == ModeAdd && s.bounds.high.Subtract(s.bounds.low) != pending.high.Subtract(pending.low) {
+		panic(fmt.Sprintf("key=%q has bounds=%+v, but its adds have debits=%v and credits=%v", s.key, s.bounds, pending.low, pending.high))
 	}
 }
 

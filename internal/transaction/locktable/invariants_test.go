@@ -5,12 +5,13 @@ package locktable
 import (
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestBrokenInvariantPanics(t *testing.T) {
-	add := &kv.Write{Key: []byte("key"), Effect: kv.EffectAdd, Delta: 1, Maximum: 100}
+	add := &kv.Write{Key: []byte("key"), Effect: kv.EffectAdd, Delta: int128.FromInt64(1), Maximum: int128.FromInt64(100)}
 	for expected, breakInvariant := range map[string]func(table *Table, holder, other *Owner){
 		"mode=2 and mode=3":        func(table *Table, _, other *Owner) { table.Reserve(other, add.Key, 11) },
 		"lock_timestamp=9 after":   func(table *Table, _, other *Owner) { table.Acquire(other, add, 1, 9, Balance{}) },
@@ -18,7 +19,7 @@ func TestBrokenInvariantPanics(t *testing.T) {
 		"for no other transaction": func(table *Table, holder, _ *Owner) { table.Block(&Waiter{Owner: holder}, holder, nil, 0) },
 		"claims key":               func(table *Table, holder, _ *Owner) { table.Block(&Waiter{}, holder, add.Key, ModeAdd) },
 		"its adds have": func(table *Table, _, other *Owner) {
-			table.findKey(add.Key).bounds.high++
+			table.findKey(add.Key).bounds.high.Low++
 			table.Acquire(other, add, 1, 11, Balance{})
 		},
 	} {

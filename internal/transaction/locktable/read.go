@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -13,7 +14,7 @@ import (
 type Commit struct {
 	Timestamp hlc.Timestamp
 	// Delta is the effect of a lock in ModeAdd. For any other, Writer is set.
-	Delta  int64
+	Delta  int128.Int
 	Writer *Owner
 
 	lock *lock
@@ -37,9 +38,9 @@ func (t *Table) MarkCommitted(owner *Owner, commitTimestamp hlc.Timestamp) (hasC
 		}
 		commit, c := Commit{Timestamp: commitTimestamp, Delta: l.add.delta, lock: l}, l.state.getOrCreateContention()
 		if l.mode != ModeAdd {
-			commit.Delta, commit.Writer = 0, owner
+			commit.Delta, commit.Writer = int128.Int{}, owner
 		}
-		l.state.bounds.countKnownDelta(commit.Delta, 1)
+		l.state.bounds.addKnownDelta(commit.Delta)
 		c.commits = slices.Insert(c.commits, c.countCommits(commitTimestamp), commit)
 		t.commitCount++
 	}

@@ -375,7 +375,7 @@ func (t *Table) dropLock(l *lock) {
 	if l.isCommitted && l.writeLockTimestamp != 0 {
 		c := l.state.contention
 		index := slices.IndexFunc(c.commits, func(commit Commit) bool { return commit.lock == l })
-		l.state.bounds.countKnownDelta(c.commits[index].Delta, -1)
+		l.state.bounds.removeKnownDelta(c.commits[index].Delta)
 		c.commits = queue.Delete(c.commits, index, index+1)
 		t.commitCount--
 	}

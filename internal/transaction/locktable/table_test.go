@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -18,7 +19,7 @@ var (
 	testSpans   = []kv.Span{{Start: []byte("k"), End: []byte("l")}}
 	writeByMode = map[Mode]*kv.Write{
 		ModeShared:    {Key: testKey, Requires: kv.RequireVersion},
-		ModeAdd:       {Key: testKey, Effect: kv.EffectAdd, Requires: kv.RequireInteger, Minimum: math.MinInt64, Maximum: math.MaxInt64},
+		ModeAdd:       {Key: testKey, Effect: kv.EffectAdd, Requires: kv.RequireInteger, Minimum: int128.FromInt64(math.MinInt64), Maximum: int128.FromInt64(math.MaxInt64)},
 		ModeExclusive: {Key: testKey, Effect: kv.EffectPut},
 	}
 )

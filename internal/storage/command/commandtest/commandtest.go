@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -50,6 +51,10 @@ func normalizeValue(value any) {
 	switch value := value.(type) {
 	case *command.Decision:
 		*value = MakeDecision(value.CommitTimestamp)
+	case *int128.Int:
+		if value.High%2 == 0 {
+			*value = int128.FromInt64(int64(value.Low)) // It has another encoding.
+		}
 	case *kv.Write:
 		value.Effect %= kv.EffectAdd + 1
 		value.Requires %= 2 * kv.RequireVersion
@@ -57,13 +62,13 @@ func normalizeValue(value any) {
 			value.Value = nil
 		}
 		if value.Effect != kv.EffectAdd {
-			value.Delta = 0
+			value.Delta = int128.Int{}
 		}
 		if value.Requires&kv.RequireValue == 0 {
 			value.ExpectedValue = nil
 		}
 		if value.Requires&kv.RequireInteger == 0 {
-			value.Minimum, value.Maximum = 0, 0
+			value.Minimum, value.Maximum = int128.Int{}, int128.Int{}
 		}
 		if value.Requires&kv.RequireVersion == 0 {
 			value.ReadVersion = 0

@@ -1,0 +1,56 @@
+package codec
+
+import (
+	"github.com/lemonfield-pay/parakv/internal/base/int128"
+)
+
+// An int128.Int that fits in 64 bits has the encoding of that int64, so data from before 128-bit adds
+// still decodes. Any other has widePrefix and 16 bytes. No encoder writes that two-byte form of the varint 0.
+const widePrefix = "\x80\x00"
+
+// MaxWideBytes is the longest encoding of an int128.Int.
+const MaxWideBytes = len(widePrefix) + 16
+
+// WideInt is Int for 128 bits.
+func (c *Codec) WideInt(field *int128.Int) {
+	if narrow, fits := field.ToInt64(); !c.codeBeyond64Bits(field, fits) {
+		Int(c, &narrow)
+		c.storeNarrow(field, narrow)
+	}
+}
+
+// WideBound is Bound for 128 bits.
+func (c *Codec) WideBound(field *int128.Int) {
+	if narrow, fits := field.ToInt64(); !c.codeBeyond64Bits(field, fits) {
+		c.Bound(&narrow)
+		c.storeNarrow(field, narrow)
+	}
+}
+
+func (c *Codec) storeNarrow(field *int128.Int, narrow int64) {
+	if c.decoding {
+		*field = int128.FromInt64(narrow)
+	}
+}
+
+// codeBeyond64Bits returns false, and codes nothing, for a value that fits in 64 bits. A decoder ignores fits.
+func (c *Codec) codeBeyond64Bits(field *int128.Int, fits bool) bool {
+	switch {
+	case !c.decoding && !fits:
+		c.buffer = append(c.buffer, widePrefix...)
+	case c.decoding && len(c.buffer) >= len(widePrefix) && string(c.buffer[:len(widePrefix)]) == widePrefix:
+		c.buffer = c.buffer[len(widePrefix):]
+	default:
+		return false
+	}
+	high := uint64(field.High)
+	Fixed(c, &high)
+	Fixed(c, &field.Low)
+	if c.decoding {
+		field.High = int64(high)
+		if _, fits := field.ToInt64(); fits {
+			c.Fail("value=%v has the encoding of an integer beyond 64 bits", *field)
+		}
+	}
+	return true
+}
