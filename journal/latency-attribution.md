@@ -30,6 +30,9 @@ That noise cannot resolve 2%. In a CPU profile of `commitbench`'s `BenchmarkTran
 5.6% together at 84e02fba, and 5.6% in another run on a later commit. The same functions take 2.3% at 68b695ac, so tracing adds 3.3% and 3.3% of
 the protocol's CPU time, against a target of 2%. That benchmark has no sockets, so it leaves out their cost and the transport's two clock readings per frame.
 
+Half of that was the varints of `Path.Code`, whose lengths the branch predictor cannot learn. With two bytes per stage, that function fell from 1.7% of the profile to 0.3%, and
+tracing with all handling of acknowledgements from 6.8% to 4.9 and 5.6%, on an Intel Xeon. Frames grew from 5,879 to 6,007 bytes per transfer.
+
 ## Measurements
 
 `parakv bench --local --nodes N --rate R --warmup 3s --duration 12s [--memory-backed]` on a 32-core AMD EPYC virtual machine, with the nodes of 84e02fba. The rate is

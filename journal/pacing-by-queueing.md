@@ -1,0 +1,50 @@
+# Pacing by measured queueing
+
+## Problem
+
+Four rules chose the batch interval: one by a loop's busy time, one by a fixed frame rate, one for a shortage of CPU and one for saturation. The frame
+rate was tuned for a tunnel and for shared cores. So 60 nodes at 10,000 transfers/s waited 4 ms per batch with half of the cores idle, and the
+[trace](latency-attribution.md) attributed 3.3 ms of their median of 7.8 to pacing. The rules also missed the opposite case: 15 nodes on 4 saturated cores kept an interval of about 1 ms.
+
+## Design
+
+An interval I adds about I to a transaction, and shortens the queue q at each of its hops. If q falls as 1/I, the sum is least where I is a fixed multiple
+of q. So the controller sets I = 3q, rounded down to a power of two. That is negative feedback, and needs no knowledge of the machine or the network.
+
+| Signal | Verdict |
+|---|---|
+| The thread's run-queue time, from `/proc` | Not built. It misses the loop's own backlog and the host's steal, exists only on Linux, and a goroutine changes threads |
+| Wall time against CPU time of a batch | The old rule for a shortage. It sees only a preemption within a batch, and not the wait for a wake-up |
+| The time from a frame's arrival to its handling | Chosen. Tracing already measures it, and it includes all of the above |
+| The excess of a round of consensus over the fastest one | Kept as a second sample, for the queues of disks and networks |
+| The highest interval among the peers | The old rule. One slow node set the interval of the whole cluster. The upper quartile of their queueing replaces it |
+
+I feared positive feedback, since a longer interval makes longer bursts, in which frames queue. It did not appear up to a factor of 8, at 27 of 32 busy cores.
+
+Frames hardly queue in virtual time, so the simulation would never pace. Its seeds now fix the interval at 0 to 8 ms, and `commitbench` at 250 µs.
+
+## Measurements
+
+One run of 4 s per cell, after 2.5 s of warm-up, on a 32-core AMD EPYC virtual machine. Cells are the transfer's p50 / p99 in ms. The parent is f4d98448.
+All are memory-backed unless stated. The new column includes the [changes to wake-ups](fewer-wake-ups.md), and its limit was 1 ms per peer.
+
+| Setting | Parent | Factor 4 | Factor 2 | Factor 8 | Node cores, parent and factor 4 |
+|---|---|---|---|---|---|
+| 60 nodes, 10,000/s | 7.8 / 12.3 | 5.0 / 9.2 | 4.3 / 7.8 | | 14.8, 23.8 |
+| 24 nodes, 20,000/s | 5.2 / 8.7 | 3.4 / 6.9 | | | 16.7, 20.6 |
+| 60 nodes, 50,000/s | 11.5 / 21.2 | 10.3 / 20.2 | | | 22.4, 24.2 |
+| The same with 0.6 to 1.5 stolen cores | 42.3 / 483 | 14.8 / 30.3 | 13.1 / 33.5 | 13.9 / 32.4 | 24.2, 22.1 |
+| The same on disk | 15.8 / 31.9 | 15.3 / 28.9 | | | 22.6, 23.5 |
+| 9 nodes, 50,000/s | 4.4 / 11.7 | 4.1 / 13.5 | | | 22.7, 20.6 |
+| The same with up to 0.5 stolen cores | 5.1 / 23.6 | 4.4 / 19.7 | 4.6 / 13.9 | 4.3 / 14.3 | 22.8, 20.7 |
+| The same on disk | 5.5 / 16.1 | 5.5 / 15.9 | 5.3 / 20.2 | 6.4 / 15.8 | 21.0, 21.2 |
+
+The controller by itself, without the other changes, took 15 nodes on 4 cores at 3,000/s from 9.3 / 24.2 to 6.8 / 17.5.
+
+- The result hardly depends on the factor, as the model predicts near its optimum. I chose 3.
+- The gain is where cores are spare, and **it costs those cores**: 9 more for 60 nodes at 10,000/s. `--batch-interval` buys them back.
+- At 50,000/s the p99 consists of stalls, which pacing does not change.
+- The peak of 9 nodes was 122,800/s for the parent, 113,200 with a limit of 8 ms and 124,900 with 1 ms. With few peers a long interval saves few frames and idles a
+  closed loop, so the limit again grows with the square of the peers.
+
+**Not measured:** separate machines. The old rules for saturation were tuned there, and the controller reaches the same 32 ms only if frames or rounds show that queueing.
