@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -121,38 +119,35 @@ func (f *changeFeed) readStream(ctx context.Context, connection *connection) err
 	if err != nil {
 		return convertStreamError(ctx, err)
 	}
+	var batch changeBatch
 	for {
-		response, err := stream.Recv()
+		err := stream.RecvMsg(&batch)
 		if errors.Is(err, io.EOF) && f.options.After == f.options.Until {
 			return nil
 		} else if err != nil {
 			return convertStreamError(ctx, err)
 		}
 		silenceTimer.Stop() // The caller may take any time.
-		if !f.yieldResponse(response) {
+		if !f.yieldBatch(&batch) {
 			return nil
 		}
 		silenceTimer.Reset(silenceTimeout)
 	}
 }
 
-// yieldResponse and yieldEvent report whether the caller continues.
-func (f *changeFeed) yieldResponse(response *parakvv1.ReadChangesResponse) bool {
-	for _, transaction := range response.Transactions {
-		changes := slices.Grow(f.partial, len(transaction.Changes))
-		for _, change := range transaction.Changes {
-			changes = append(changes, Change{Key: change.Key, Value: change.Value, IsDeleted: change.IsDeleted})
+// yieldBatch and yieldEvent report whether the caller continues.
+func (f *changeFeed) yieldBatch(batch *changeBatch) bool {
+	for _, part := range batch.parts {
+		if f.partial != nil {
+			part.Changes, f.partial = append(f.partial, part.Changes...), nil
 		}
-		if transaction.IsPartial {
-			f.partial = changes
-			continue
-		}
-		f.partial = nil
-		if !f.yieldEvent(ChangeEvent{Timestamp: Timestamp(transaction.CommitTimestamp), Changes: changes, DeletionCause: DeletionCause(transaction.DeletionCause)}) {
+		if part.isPartial {
+			f.partial = part.Changes
+		} else if !f.yieldEvent(part.ChangeEvent) {
 			return false
 		}
 	}
-	return f.yieldEvent(ChangeEvent{Timestamp: Timestamp(response.ResolvedTimestamp), StallCause: response.StallCause})
+	return f.yieldEvent(ChangeEvent{Timestamp: Timestamp(batch.progress.ResolvedTimestamp), StallCause: batch.progress.StallCause})
 }
 
 func (f *changeFeed) yieldEvent(event ChangeEvent) bool {
@@ -174,20 +169,4 @@ func convertStreamError(ctx context.Context, err error) error {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	return wrapUnavailable(cmp.Or(context.Cause(ctx), err))
-}
-
-// changeFeedCodec uses vtprotobuf for the messages of ReadChanges.
-type changeFeedCodec struct{}
-
-func (changeFeedCodec) Name() string { return "proto" }
-
-func (changeFeedCodec) Marshal(message any) (mem.BufferSlice, error) {
-	encoded, err := message.(*parakvv1.ReadChangesRequest).MarshalVT()
-	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
-}
-
-func (changeFeedCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
-	return message.(*parakvv1.ReadChangesResponse).UnmarshalVT(buffer.ReadOnlyData())
 }

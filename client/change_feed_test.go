@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
@@ -79,7 +82,7 @@ func TestReadChangesYieldsWholeTransactionsOnceThroughRestarts(t *testing.T) {
 	requireEqual(t, "first transaction", actual[0], "a=11")
 }
 
-// Whatever a node sends, the position never falls, and no part of a transaction is yielded while its rest is announced.
+// The feed must yield the changes that the generated decoder finds, except those of a transaction whose rest is announced.
 func FuzzChangeFeedResponse(f *testing.F) {
 	changes := []*parakvv1.Change{{Key: []byte("a"), Value: []byte("1")}, {Key: []byte("b"), IsDeleted: true}}
 	for _, isPartial := range []bool{false, true} {
@@ -92,27 +95,29 @@ func FuzzChangeFeedResponse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var response parakvv1.ReadChangesResponse
-		if response.UnmarshalVT(encoded) != nil {
+		var batch changeBatch
+		if batch.decodeResponse(encoded) != nil || proto.Unmarshal(encoded, &response) != nil {
 			return
 		}
-		const start = 10
-		sentCount, yieldedCount := 0, 0
-		feed := &changeFeed{options: ChangeOptions{After: start}, yield: func(event ChangeEvent, _ error) bool {
-			yieldedCount += len(event.Changes)
+		var actual, expected, partial []string
+		feed := &changeFeed{yield: func(event ChangeEvent, _ error) bool {
+			for _, change := range event.Changes {
+				actual = append(actual, fmt.Sprintf("%d %q %q %t", event.Timestamp, change.Key, change.Value, change.IsDeleted))
+				_ = append(change.Key, "overwrite"...)
+			}
 			return true
 		}}
-		feed.yieldResponse(&response)
-		lastWhole := -1
-		for index, transaction := range response.Transactions {
-			if !transaction.IsPartial {
-				lastWhole = index
+		feed.yieldBatch(&batch)
+		for _, transaction := range response.Transactions {
+			for _, change := range transaction.Changes {
+				partial = append(partial, fmt.Sprintf("%q %q %t", change.Key, change.Value, change.IsDeleted))
+			}
+			for ; !transaction.IsPartial && len(partial) > 0; partial = partial[1:] {
+				expected = append(expected, fmt.Sprintf("%d %s", transaction.CommitTimestamp, partial[0]))
 			}
 		}
-		for _, transaction := range response.Transactions[:lastWhole+1] {
-			sentCount += len(transaction.Changes)
-		}
-		if yieldedCount != sentCount || feed.options.After < start {
-			t.Fatalf("yielded_count=%d and position=%d, expected %d changes from position=%d", yieldedCount, feed.options.After, sentCount, start)
+		if !slices.Equal(actual, expected) || feed.options.After < Timestamp(response.ResolvedTimestamp) {
+			t.Fatalf("changes=%q and position=%d, expected %q from response=%v", actual, feed.options.After, expected, &response)
 		}
 	})
 }

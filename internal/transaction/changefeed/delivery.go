@@ -12,23 +12,25 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-const (
-	// changeOverheadBytes covers the framing of a change and of its transaction.
-	changeOverheadBytes = 32
-	// changesPerAllocation changes share one allocation.
-	changesPerAllocation = 128
-)
+// changeOverheadBytes covers the framing of a change and of its transaction.
+const changeOverheadBytes = 32
 
 // TakeResponses returns about a piece of whole transactions, a heartbeat, or nothing. It returns
 // several responses if a large transaction needs them. The driver calls it until it returns none.
+// The responses are valid until the next call.
 func (m *Merger) TakeResponses(now time.Duration) []*parakvv1.ReadChangesResponse {
 	if m.IsFinished() || len(m.cursors) == 0 {
 		return nil
 	}
 	slowest := slices.MinFunc(m.cursors, func(left, right *cursor) int { return cmp.Compare(left.resolved, right.resolved) })
 	if slowest.resolved > m.position {
-		m.advancedAt, m.respondedAt = now, now
-		return m.mergeThrough(min(slowest.resolved, m.options.Until))
+		m.advancedAt = now
+		responses := m.mergeThrough(min(slowest.resolved, m.options.Until))
+		if len(responses) == 1 && len(responses[0].Transactions) == 0 && now-m.respondedAt < minPollInterval && !m.IsFinished() {
+			return nil // Each group's read advances the position, but progress alone is reported once per poll.
+		}
+		m.respondedAt = now
+		return responses
 	}
 	if now-m.respondedAt < heartbeatInterval {
 		return nil
@@ -45,8 +47,8 @@ func (m *Merger) TakeResponses(now time.Duration) []*parakvv1.ReadChangesRespons
 func (m *Merger) mergeThrough(resolved hlc.Timestamp) []*parakvv1.ReadChangesResponse {
 	pending := cursorHeap(slices.DeleteFunc(slices.Clone(m.cursors), func(c *cursor) bool { return !c.hasHead }))
 	heap.Init(&pending)
-	builder := responseBuilder{pieceBytes: m.options.PieceBytes}
-	builder.startResponse()
+	builder := &m.builder
+	builder.resetResponses(m.options.PieceBytes)
 	for len(pending) > 0 && pending[0].head.Timestamp <= resolved {
 		c := pending[0]
 		if c.head.Timestamp <= m.position {
@@ -78,10 +80,42 @@ type responseBuilder struct {
 	pieceBytes int
 	responses  []*parakvv1.ReadChangesResponse
 	// response is the last of responses. It has byteCount bytes, and ends with transaction.
-	response      *parakvv1.ReadChangesResponse
-	transaction   *parakvv1.CommittedTransaction
-	byteCount     int
-	unusedChanges []parakvv1.Change
+	response    *parakvv1.ReadChangesResponse
+	transaction *parakvv1.CommittedTransaction
+	byteCount   int
+	// The messages are reused, because their garbage would cause most of a node's collections.
+	transactions recycler[parakvv1.CommittedTransaction]
+	changes      recycler[parakvv1.Change]
+}
+
+// recycler hands out the same items again after each reset. The first usedCount are in use.
+type recycler[Item any] struct {
+	items     []*Item
+	usedCount int
+}
+
+func (r *recycler[Item]) takeItem() *Item {
+	if r.usedCount == len(r.items) {
+		r.items = append(r.items, new(Item))
+	}
+	r.usedCount++
+	return r.items[r.usedCount-1]
+}
+
+// resetItems zeroes the items, which would otherwise keep their pages in memory.
+func (r *recycler[Item]) resetItems() {
+	var zero Item
+	for _, item := range r.items[:r.usedCount] {
+		*item = zero
+	}
+	r.usedCount = 0
+}
+
+func (b *responseBuilder) resetResponses(pieceBytes int) {
+	b.transactions.resetItems()
+	b.changes.resetItems()
+	b.pieceBytes, b.responses = pieceBytes, nil
+	b.startResponse()
 }
 
 func (b *responseBuilder) startResponse() {
@@ -100,17 +134,13 @@ func (b *responseBuilder) addChange(change *kv.Change) {
 		b.startResponse()
 	}
 	if b.transaction.GetCommitTimestamp() != uint64(change.Timestamp) {
-		const usualChangeCount = 12
-		b.transaction = &parakvv1.CommittedTransaction{CommitTimestamp: uint64(change.Timestamp), Changes: make([]*parakvv1.Change, 0, usualChangeCount)}
-		b.transaction.DeletionCause = parakvv1.DeletionCause(change.DeletionCause)
+		b.transaction = b.transactions.takeItem()
+		b.transaction.CommitTimestamp, b.transaction.DeletionCause = uint64(change.Timestamp), parakvv1.DeletionCause(change.DeletionCause)
 		b.response.Transactions = append(b.response.Transactions, b.transaction)
 	}
-	if len(b.unusedChanges) == 0 {
-		b.unusedChanges = make([]parakvv1.Change, changesPerAllocation)
-	}
-	added := &b.unusedChanges[0]
-	b.unusedChanges = b.unusedChanges[1:]
+	added := b.changes.takeItem()
 	added.Key, added.Value, added.IsDeleted = change.Key, change.Value, change.IsDeleted
-	b.transaction.Changes = append(b.transaction.Changes, added)
+	end := b.changes.usedCount // The changes of a transaction are consecutive items.
+	b.transaction.Changes = b.changes.items[end-len(b.transaction.Changes)-1 : end : end]
 	b.byteCount += len(change.Key) + len(change.Value) + changeOverheadBytes
 }

@@ -42,7 +42,7 @@ type orderChecker struct {
 func (c *orderChecker) checkResponse(response *parakvv1.ReadChangesResponse) {
 	for _, transaction := range response.Transactions {
 		for _, change := range transaction.Changes {
-			next := kv.Change{Timestamp: hlc.Timestamp(transaction.CommitTimestamp), Key: change.Key}
+			next := kv.Change{Timestamp: hlc.Timestamp(transaction.CommitTimestamp), Key: bytes.Clone(change.Key)}
 			isResolved := transaction.IsPartial || transaction.CommitTimestamp <= response.ResolvedTimestamp
 			if transaction.CommitTimestamp <= c.position || compareChanges(&c.last, &next) >= 0 || !isResolved {
 				c.Fatalf("response=%v follows position=%d and change=%v", response, c.position, c.last)

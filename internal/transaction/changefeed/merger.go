@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// A feed that has caught up reads all groups at the same instants, minPollInterval
-	// apart. With very many groups, it waits pollTimePerGroup for each.
+	// A feed that has caught up reads each group once per minPollInterval. With very many groups, it waits pollTimePerGroup for each.
 	minPollInterval  = 50 * time.Millisecond
 	pollTimePerGroup = 250 * time.Microsecond
+	// The groups are read in pollPhaseCount turns. All results at once would be a burst of megabytes, which commits would queue behind.
+	pollPhaseCount = 16
 	// The reads of all groups together ask for at most requestedPieceCount pieces.
 	requestedPieceCount = 32
 	// heartbeatInterval spaces the responses of a feed without progress.
@@ -37,6 +38,7 @@ type Merger struct {
 	position                hlc.Timestamp
 	advancedAt, respondedAt time.Duration
 	failure                 *parakvv1.Error
+	builder                 responseBuilder
 }
 
 // Read is a request that the driver sends to a group.
@@ -59,9 +61,22 @@ func (m *Merger) IsFinished() bool { return m.failure != nil || m.position >= m.
 
 // GetNextPollTime returns when the driver must repeat its steps, unless a result arrives first.
 func (m *Merger) GetNextPollTime(now time.Duration) time.Duration {
-	interval := max(minPollInterval, time.Duration(len(m.cursors))*pollTimePerGroup)
-	interval = min(interval, heartbeatInterval)
-	return now.Truncate(interval) + interval
+	phaseLength := m.getPollInterval() / pollPhaseCount
+	return now.Truncate(phaseLength) + phaseLength
+}
+
+func (m *Merger) getPollInterval() time.Duration {
+	return min(max(minPollInterval, time.Duration(len(m.cursors))*pollTimePerGroup), heartbeatInterval)
+}
+
+// getNextReadTime returns the next start of the phase of group.
+func (m *Merger) getNextReadTime(group kv.GroupID, now time.Duration) time.Duration {
+	interval := m.getPollInterval()
+	readAt := now.Truncate(interval) + interval/pollPhaseCount*time.Duration(group%pollPhaseCount)
+	if readAt <= now {
+		readAt += interval
+	}
+	return readAt
 }
 
 // StartReads returns the reads that are due. routes is the node's current directory. A group
@@ -118,7 +133,7 @@ func (m *Merger) HandleResult(read *Read, response wire.Message, now time.Durati
 	if m.IsFinished() || c != m.findCursor(read.Group) {
 		return
 	}
-	c.nextReadAt = m.GetNextPollTime(now)
+	c.nextReadAt = m.getNextReadTime(c.group, now)
 	switch response := response.(type) {
 	case *wire.ChangesResult:
 		m.acceptResult(c, response, now)
