@@ -14,7 +14,14 @@ the lowest resolved timestamp. The alternatives below were rejected by reasoning
 | Where the merge runs | On a node, outside its loops | In each client: other languages would need routing |
 
 **Evidence.** 200 new simulation seeds passed, 160 of them with consumers: 58,967 delivered transactions, 4,423 restarts and 712 reported gaps
-under short or toggled retentions. Lag, catch-up and the cost to transfers at 50,000/s are not measured yet.
+under short or toggled retentions.
+
+**At 50,000 transfers/s** the lag's p99 was 135 to 140 ms, but the transfers' p99 rose from 12 to 14 ms to 20 to 27 ms, against a target of 20%.
+CPU time rose by only 12%, so the suspects were bursts and garbage: all groups answered at the same instant every 50 ms, the merging node allocated each
+change's message, and the client three objects per change. The groups are now read in 16 phases, the node reuses its messages, and the client allocates
+twice per transaction. These were measured only together, with 3 nodes on 3 busy cores at 6,000/s: the transfers' p99 went from 23.4, 20.3 and 24.6 ms to
+20.1, 17.5 and 21.3, the lag's p50 rose by 8 to 12 ms, and its p99 and the nodes' CPU time did not change. Not tried: a period of 66 ms is read
+about 2.3 times by polls 50 ms apart, and the share of the recording itself in the cost is unknown.
 
 **A false violation.** The `overload` scenario reported an unexpected transaction in the feed. It runs the benchmark beside the recorded load,
 and the history has none of the benchmark's commits. Ignoring unknown transactions, or selecting only the recorded keys, would have hidden
