@@ -166,8 +166,7 @@ func (l *Ledger) attemptCommit(ctx context.Context, r request, commit func(conte
 		if !slices.Equal(failed.CurrentValue, r.digest) {
 			return Receipt{}, fmt.Errorf("%w: key=%q", ErrRequestIDReused, r.key)
 		}
-		row, err := l.DB.Get(ctx, r.key)
-		return Receipt{CommitTimestamp: row.CommitTimestamp, IsDuplicate: true}, err
+		return Receipt{CommitTimestamp: failed.CommitTimestamp, IsDuplicate: true}, nil
 	case client.FailureBelowMinimum:
 		return Receipt{}, fmt.Errorf("%w: account=%q", ErrInsufficientFunds, account)
 	case client.FailureKeyAbsent:
