@@ -12,6 +12,8 @@ func TestInvalidAddsNameTheirCause(t *testing.T) {
 		expected string
 	}{
 		{&Operation{Value: one, Minimum: new(int64(1)), WideBounds: &WideBounds{Maximum: "1"}}, ""},
+		{&Operation{Value: []byte("-170141183460469231731687303715884105728"), WideBounds: &WideBounds{Maximum: "170141183460469231731687303715884105727"}}, ""},
+		{&Operation{Value: []byte("-170141183460469231731687303715884105729")}, "not canonical"},
 		{&Operation{Value: one, Delta: 1}, "so is delta"},
 		{&Operation{Value: []byte("1.5")}, "not canonical"},
 		{&Operation{Value: []byte("170141183460469231731687303715884105728")}, "not canonical"},

@@ -58,17 +58,17 @@ func applyAdd(operation *parakvv1.Operation, current Version) (Version, parakvv1
 	if !current.Exists && !operation.CreateIfAbsent {
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_KEY_ABSENT
 	}
-	terms := operation.GetAddTerms()
+	terms := makeAddTerms(operation)
 	value, isInteger := current.ReadInteger()
-	sum, fits := value.AddChecked(terms.Delta)
+	sum, fits := value.AddChecked(terms.delta)
 	switch {
-	case !isInteger || !isWithin(value, terms.Lowest, terms.Highest):
+	case !isInteger || !isWithin(value, terms.lowest, terms.highest):
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_NOT_AN_INTEGER
-	case !fits || !isWithin(sum, terms.Lowest, terms.Highest):
+	case !fits || !isWithin(sum, terms.lowest, terms.highest):
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_OVERFLOW
-	case sum.IsLess(terms.Minimum):
+	case sum.IsLess(terms.minimum):
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_BELOW_MINIMUM
-	case terms.Maximum.IsLess(sum):
+	case terms.maximum.IsLess(sum):
 		return current, parakvv1.ConditionFailure_CONDITION_FAILURE_ABOVE_MAXIMUM
 	}
 	return Version{Exists: true, Value: sum.AppendDecimal(nil)}, NoFailure

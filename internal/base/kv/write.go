@@ -184,19 +184,19 @@ func (w *Write) Fold(operation *parakvv1.Operation) bool {
 
 // foldAdd turns the range of the add's integer type into bounds like any other, so adds of both widths commute.
 func (w *Write) foldAdd(add *parakvv1.Operation) bool {
-	terms := add.GetAddTerms()
+	terms := makeAddTerms(add)
 	if w.Effect != EffectAdd {
-		w.Effect, w.Minimum, w.Maximum = EffectAdd, terms.Lowest, terms.Highest
+		w.Effect, w.Minimum, w.Maximum = EffectAdd, terms.lowest, terms.highest
 		w.Requires |= RequireInteger
 		if !add.CreateIfAbsent {
 			w.Requires |= RequireExists
 		}
-	} else if !w.boundResult(terms.Lowest, terms.Highest) {
+	} else if !w.boundResult(terms.lowest, terms.highest) {
 		return false
 	}
 	var fits bool
-	w.Delta, fits = w.Delta.AddChecked(terms.Delta)
-	return fits && w.boundResult(terms.Minimum, terms.Maximum)
+	w.Delta, fits = w.Delta.AddChecked(terms.delta)
+	return fits && w.boundResult(terms.minimum, terms.maximum)
 }
 
 func (w *Write) overwrite(next Version) {

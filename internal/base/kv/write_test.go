@@ -77,7 +77,7 @@ func hasDeltaOverflow(operations []*parakvv1.Operation) bool {
 		if operation.Type != parakvv1.OperationType_OPERATION_TYPE_ADD {
 			continue
 		}
-		delta, _ := new(big.Int).SetString(operation.GetAddTerms().Delta.String(), 10)
+		delta, _ := new(big.Int).SetString(makeAddTerms(operation).delta.String(), 10)
 		if _, fits := int128.ParseText(sum.Add(sum, delta).Append(nil, 10)); !fits {
 			return true
 		}
