@@ -12,10 +12,12 @@ import (
 
 const (
 	// The heap's headroom is what the process allocates between garbage collections. It
-	// lasts for collectionInterval, up to a limit that depends on the memory.
-	collectionInterval    = time.Minute
+	// lasts for collectionInterval, up to a limit that depends on the memory. Each collection stalls the
+	// event loops for about 10 ms (journal/loop-stalls.md). The runtime forces one after 2 minutes, and
+	// a longer interval leaves a margin, so that bursts of allocation cause no further one.
+	collectionInterval    = 3 * time.Minute
 	minHeadroomLimitBytes = 96 << 20
-	maxHeadroomLimitBytes = 256 << 20
+	maxHeadroomLimitBytes = 512 << 20
 	// memoryPerHeadroomByte leaves most memory to the live heap, the store and the page cache.
 	memoryPerHeadroomByte = 8
 	// headroomTimeConstant smooths the allocation rate.

@@ -15,11 +15,11 @@ func TestHeadroomFollowsTheAllocationRate(t *testing.T) {
 		expectedMebibytes, changeLimit int
 	}{
 		{time.Hour, 600 << 10, 16 * mebibyte, 16, 0},
-		{time.Second, 100 * mebibyte, 16 * mebibyte, 256, 4},
-		{time.Hour, 100 * mebibyte, 64 * mebibyte, 256, 1},
-		{heapCheckInterval, 100 * mebibyte, 768 * mebibyte, 256, 1},
+		{time.Second, 100 * mebibyte, 16 * mebibyte, 512, 4},
+		{time.Hour, 100 * mebibyte, 64 * mebibyte, 512, 1},
+		{heapCheckInterval, 100 * mebibyte, 768 * mebibyte, 512, 1},
 		{heapCheckInterval, 100 * mebibyte, 4096 * mebibyte, 1024, 1},
-		{time.Hour, 2 * mebibyte, 32 * mebibyte, 82, 10},
+		{time.Hour, 2 * mebibyte, 32 * mebibyte, 247, 10},
 		{time.Minute, 600 << 10, 16 * mebibyte, 16, 20},
 	} {
 		changeCount := 0

@@ -36,8 +36,9 @@ type endMarkerEntry struct {
 	end          Position
 }
 
-func (e endMarkerEntry) encode() []byte {
-	data := binary.LittleEndian.AppendUint64(make([]byte, 0, endMarkerEntryBytes), e.markerFileID)
+// encode overwrites buffer.
+func (e endMarkerEntry) encode(buffer []byte) []byte {
+	data := binary.LittleEndian.AppendUint64(buffer[:0], e.markerFileID)
 	data = binary.LittleEndian.AppendUint64(data, uint64(e.number))
 	return appendChecksum(binary.LittleEndian.AppendUint64(data, uint64(e.end)))
 }
@@ -81,11 +82,12 @@ type endMarkerFile struct {
 	vfs.File
 	fileID     uint64
 	entryCount int
+	buffer     [endMarkerEntryBytes]byte
 }
 
 // appendEntry overwrites the remainder of a failed call.
 func (f *endMarkerFile) appendEntry(number segmentNumber, end Position) error {
-	_, err := f.WriteAt(endMarkerEntry{f.fileID, number, end}.encode(), int64(f.entryCount)*endMarkerEntryBytes)
+	_, err := f.WriteAt(endMarkerEntry{f.fileID, number, end}.encode(f.buffer[:]), int64(f.entryCount)*endMarkerEntryBytes)
 	if err == nil {
 		f.entryCount++
 	}

@@ -90,7 +90,7 @@ func FuzzDecodeEndMarker(f *testing.F) {
 	f.Fuzz(func(t *testing.T, tail []byte, end uint64) {
 		expected := endMarkerEntry{markerFileID: 1, number: 2, end: Position(end)}
 		decodeEndMarker(tail)
-		data := append(expected.encode(), tail[:min(len(tail), endMarkerEntryBytes-1)]...)
+		data := append(expected.encode(nil), tail[:min(len(tail), endMarkerEntryBytes-1)]...)
 		if last, found := decodeEndMarker(data); !found || last != expected {
 			t.Fatalf("entry=%+v found=%t, expected %+v", last, found, expected)
 		}

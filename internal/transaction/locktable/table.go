@@ -102,6 +102,8 @@ type keyState struct {
 	// first and last are the ends of the list of holders, in order of acquisition.
 	first, last *lock
 	contention  *contention
+	// spareContention is nil, or the memory of contention, which later keys in this keyState reuse.
+	spareContention *contention
 	// bounds is valid while the preparedMode of the holders is ModeAdd.
 	bounds bounds
 }
@@ -271,7 +273,7 @@ func (t *Table) getOrCreateKey(key []byte) *keyState {
 	state := t.findKey(key)
 	if state == nil {
 		state = t.freeKeys.Take()
-		*state = keyState{hash: maphash.Bytes(hashSeed, key)}
+		*state = keyState{hash: maphash.Bytes(hashSeed, key), spareContention: state.spareContention}
 		state.key = append(state.shortKey[:0], key...)
 		t.keys.Insert(state.hash, state)
 		t.order.addKey(state)

@@ -53,7 +53,11 @@ type contention struct {
 
 func (s *keyState) getOrCreateContention() *contention {
 	if s.contention == nil {
-		s.contention = &contention{}
+		if s.spareContention == nil {
+			s.spareContention = new(contention)
+		}
+		s.contention = s.spareContention
+		*s.contention = contention{}
 	}
 	return s.contention
 }
