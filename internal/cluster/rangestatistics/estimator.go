@@ -52,6 +52,8 @@ type estimate struct {
 	// staleness is the keys used, plus the updates, since the size was measured.
 	staleness                    int
 	hasLoad, isMeasured, wasUsed bool
+	// isInitial is set if no split has created either bound.
+	isInitial bool
 }
 
 // Update takes the samples of the last period and returns the statistics of the
@@ -98,6 +100,7 @@ func (e *Estimator) selectRanges(d *directory.Directory, groups []kv.GroupID) []
 				r = &estimate{}
 			}
 			r.Range, r.Group, r.span = id, group, d.GetRangeSpan(index)
+			r.isInitial = d.Ranges[index].SplitVersion == 0 && (index+1 == len(d.Ranges) || d.Ranges[index+1].SplitVersion == 0)
 			e.ranges[id], estimates = r, append(estimates, r)
 		}
 	}
@@ -112,16 +115,28 @@ func (r *estimate) updateLoad(period time.Duration, nodeKeyCount int) {
 		retained = math.Exp(-period.Seconds() / loadTimeConstant.Seconds())
 	}
 	r.keysPerSecond = retained*r.keysPerSecond + (1-retained)*float64(r.keyCount)/period.Seconds()
-	r.KeysPerSecond, r.LoadSplitKey = uint64(math.Round(r.keysPerSecond)), findLoadSplitKey(r.sampledKeys)
-	if r.LoadQuantiles = nil; r.LoadSplitKey != nil && r.keyCount*quantileShareDivisor >= nodeKeyCount {
-		r.LoadQuantiles = findLoadQuantiles(r.sampledKeys, maxQuantileCount*r.keyCount/nodeKeyCount)
-	}
+	r.KeysPerSecond = uint64(math.Round(r.keysPerSecond))
+	r.LoadSplitKey, r.LoadQuantiles = r.divideLoad(nodeKeyCount)
 	r.staleness, r.wasUsed = r.staleness+r.keyCount+1, r.wasUsed || r.keyCount > 0
 	clear(r.sampledKeys)
 	if cap(r.sampledKeys) > minLoadSampleCount {
 		r.sampledKeys = nil
 	}
 	r.sampledKeys, r.keyCount, r.hasLoad = r.sampledKeys[:0], 0, true
+}
+
+// divideLoad ignores a frontier in an initial range, which may hold all prefixes of a new cluster. That happens only once.
+func (r *estimate) divideLoad(nodeKeyCount int) (splitKey []byte, quantiles [][]byte) {
+	if !r.isInitial && len(r.sampledKeys) >= minLoadSampleCount {
+		if aheadKey, isMoving := findFrontier(r.sampledKeys); isMoving {
+			return aheadKey, nil
+		}
+	}
+	splitKey = findLoadSplitKey(r.sampledKeys)
+	if splitKey != nil && r.keyCount*quantileShareDivisor >= nodeKeyCount {
+		quantiles = findLoadQuantiles(r.sampledKeys, maxQuantileCount*r.keyCount/nodeKeyCount)
+	}
+	return splitKey, quantiles
 }
 
 // findLoadSplitKey returns the key that divides keys most evenly. It returns nil
