@@ -244,7 +244,7 @@ func TestLeaseholderThatMissesTheRemovalOfARuleExpiresNoFurtherRow(t *testing.T)
 	stale := s.awaitLeaseholder(bob).Host
 	s.holdMessages(messages{to: stale, class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult)})
 	s.setExpiryRule("bob/", 0)
-	s.runFor(2 * expiryAge)
+	s.runFor(2 * stepTimeout) // Several refreshes of the directory time out.
 
 	requireEqual(s, "age at the leaseholder", stale.GetNode().GetDirectory().GetExpiryAge("bob/"), expiryAge)
 	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, stale)
