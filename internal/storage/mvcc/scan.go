@@ -195,8 +195,8 @@ func (s *versionScan) scanReverse() error {
 		if err != nil {
 			return err
 		}
-		key := append(s.currentKey[:0], row.Key...)
-		s.currentKey = key
+		s.currentKey = append(s.currentKey[:0], row.Key...)
+		key := s.currentKey
 		version, err := s.readKeyInReverse(key)
 		if err != nil {
 			return err

@@ -21,9 +21,10 @@ const (
 	expiryDelay = expiryAge / 5
 )
 
-func (s *script) setExpiryRule(prefix string, age time.Duration) {
+// setExpiryRule changes the rule of the prefix bob/.
+func (s *script) setExpiryRule(age time.Duration) {
 	s.Helper()
-	s.requireSuccess(s.cluster.ReplaceExpiryRule(s.observer, directory.ExpiryRule{Prefix: prefix, Age: age}))
+	s.requireSuccess(s.cluster.ReplaceExpiryRule(s.observer, directory.ExpiryRule{Prefix: "bob/", Age: age}))
 }
 
 // awaitDeletion returns the commit timestamp of the key's deletion.
@@ -68,7 +69,7 @@ func (d *spanDeletion) requireUnfinished() {
 func TestRuleDeletesEachRowOfItsPrefixSoonAfterItsAge(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{Settings: directory.Settings{ChangeRetention: time.Hour}})
 	existingAt := s.commitBatch(makePut("bob/existing", "1"))
-	s.setExpiryRule("bob/", expiryAge)
+	s.setExpiryRule(expiryAge)
 	s.runFor(expiryAge / 2)
 	laterAt := s.commitBatch(makePut("bob/later", "1"))
 
@@ -203,7 +204,7 @@ func TestSpanDeletionCoversItsPrefixThroughAHandoverAndAFailover(t *testing.T) {
 func TestStepsOfClusterTimeDoNotCountTowardTheAgeOfARow(t *testing.T) {
 	const age = 12 * time.Second
 	s := startScriptWithShortRetention(t)
-	s.setExpiryRule("bob/", age)
+	s.setExpiryRule(age)
 	writtenAt := s.commitBatch(makePut("bob/row", "1"))
 	// The second step follows the first by more than every retention, so only the rule keeps the first on record.
 	for _, offset := range []time.Duration{time.Hour, time.Hour + 5*time.Second} {
@@ -223,7 +224,7 @@ func TestRestoredRowExpiresByItsOriginalTimestampOnceTheClusterIsOpen(t *testing
 	s := startScript(t)
 	now := s.coordinator.GetNode().ReadClusterTime()
 	s.setRestore(true, now)
-	s.setExpiryRule("bob/", time.Hour)
+	s.setExpiryRule(time.Hour)
 	s.submitRestoredRow(restoreID, makePut("bob/old", "1"), now.Add(-2*time.Hour)).requireCommit()
 	s.submitRestoredRow(restoreID, makePut("bob/recent", "1"), now.Add(-time.Hour/2)).requireCommit()
 	s.runFor(2 * stepTimeout)
@@ -238,12 +239,12 @@ func TestRestoredRowExpiresByItsOriginalTimestampOnceTheClusterIsOpen(t *testing
 
 func TestLeaseholderThatMissesTheRemovalOfARuleExpiresNoFurtherRow(t *testing.T) {
 	s := startScript(t)
-	s.setExpiryRule("bob/", expiryAge)
+	s.setExpiryRule(expiryAge)
 	s.commitBatch(makePut("bob/row", "1"))
 	s.awaitEvent("expiry_page_read")
 	stale := s.awaitLeaseholder(bob).Host
 	s.holdMessages(messages{to: stale, class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult)})
-	s.setExpiryRule("bob/", 0)
+	s.setExpiryRule(0)
 	s.runFor(2 * stepTimeout) // Several refreshes of the directory time out.
 
 	requireEqual(s, "age at the leaseholder", stale.GetNode().GetDirectory().GetExpiryAge("bob/"), expiryAge)
@@ -253,7 +254,7 @@ func TestLeaseholderThatMissesTheRemovalOfARuleExpiresNoFurtherRow(t *testing.T)
 
 func TestRuleSurvivesAPowerLoss(t *testing.T) {
 	s := startScriptWithShortRetention(t)
-	s.setExpiryRule("bob/", expiryAge)
+	s.setExpiryRule(expiryAge)
 	s.commitBatch(makePuts(bob, 3000, "1")...)
 	crashHosts(s.cluster.Hosts...)
 	s.healFaults()
