@@ -19,7 +19,7 @@ of q. So the controller sets I = 3q, rounded down to a power of two. That is neg
 | The excess of a round of consensus over the fastest one | Kept as a second sample, for the queues of disks and networks |
 | The highest interval among the peers | The old rule. One slow node set the interval of the whole cluster. The upper quartile of their queueing replaces it |
 
-I feared positive feedback, since a longer interval makes longer bursts, in which frames queue. It did not appear up to a factor of 8, at 27 of 32 busy cores.
+I feared positive feedback, since a longer interval makes longer bursts, in which frames queue. It did not appear up to a factor of 8, at 25 of 32 busy cores.
 
 Frames hardly queue in virtual time, so the simulation would never pace. Its seeds now fix the interval at 0 to 8 ms, and `commitbench` at 250 µs.
 

@@ -115,7 +115,10 @@ func (p *Poller) interrupt() {
 // WatchEvent makes Run call handler after increments of an eventfd, which it does not
 // read, so several Pollers can watch one. It may be called once, before Run.
 func (p *Poller) WatchEvent(descriptor int, handler func()) error {
-	return p.system.watchEvent(descriptor, handler)
+	return p.system.watchEvent(descriptor, func() {
+		p.isSleeping.Store(false) // A Wake by handler then needs no system call.
+		handler()
+	})
 }
 
 // SetAlarmHandler must be called before Run and SetAlarm.
