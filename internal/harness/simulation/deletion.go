@@ -48,7 +48,7 @@ func (h *Host) StartSpanDeletion(selection expiry.Selection, done func(expiry.Pr
 	p.execute(func() { p.node.StartSpanDeletion(selection, done) })
 }
 
-// deletionOperator sets and removes expiry rules, and deletes spans, during a whole run. No client is told
+// deletionOperator sets and removes expiry rules, and deletes spans, while clients run. No client is told
 // of the resulting transactions, so the history takes them from the feed. The reads then check that feed.
 type deletionOperator struct {
 	*run
@@ -89,9 +89,10 @@ func (o *deletionOperator) sampleClocks(t *task) {
 }
 
 func (o *deletionOperator) issueCommands(t *task) {
-	for meanGap := o.random.sampleDuration(100*time.Millisecond, time.Second); !o.isFinished; t.sleep(o.random.sampleDuration(meanGap/4, 2*meanGap)) {
+	for meanGap := o.random.sampleDuration(50*time.Millisecond, 500*time.Millisecond); !o.isFinished; t.sleep(o.random.sampleDuration(meanGap/4, 2*meanGap)) {
 		host := sampleElement(o.random, o.cluster.Hosts...)
-		if host.GetNode() == nil || !host.GetNode().IsReady() {
+		// Without clients the run waits for convergence, which needs a directory that stops changing.
+		if o.workload.clientCount == 0 || host.GetNode() == nil || !host.GetNode().IsReady() {
 			continue
 		}
 		// The final audit needs the unique keys, and the checker of dependencies the lists.
