@@ -92,8 +92,8 @@ func (l *largeReadBenchmark) buildStore(b *testing.B) {
 	requireNoError(b, store.Close())
 }
 
-func (l *largeReadBenchmark) evictPageCache(b *testing.B) {
-	paths, err := filepath.Glob(filepath.Join(l.directory, "*"))
+func evictPageCache(b *testing.B, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
 	requireNoError(b, err)
 	for _, path := range paths {
 		file, err := vfs.Default.Open(path)
@@ -107,7 +107,7 @@ func (l *largeReadBenchmark) evictPageCache(b *testing.B) {
 func (l *largeReadBenchmark) restartStore(b *testing.B) {
 	const batchKeyCount, maxBatchReadCount = 100, 75
 	l.closeStore(b)
-	l.evictPageCache(b)
+	evictPageCache(b, l.directory)
 	start := time.Now()
 	// The sizes are those that a server derives from its memory.
 	l.store = newStore(Options{
@@ -194,7 +194,7 @@ func (l *largeReadBenchmark) measureReads(b *testing.B, name string, read func(*
 		for index := range b.N {
 			if index%readsPerEviction == 0 {
 				b.StopTimer()
-				l.evictPageCache(b)
+				evictPageCache(b, l.directory)
 				b.StartTimer()
 			}
 			read(b)
