@@ -45,6 +45,20 @@ block cache there, so many seeks read an index page too. Those reads now run in 
 
 Optimistic merges, which discard their output if a flush has changed their source, were rejected: while replicas move, every flush clears spans.
 
+## Partly excised files
+
+After a real import of 3.8 GB per node, the files took 28% more than their live parts. The import wrote sorted batches that were larger than the write buffer, so the depth had
+narrow peaks, and the cursor merged only those. It now continues for as long as the depth is a quarter of the highest, or half for a merge in place.
+A throwaway benchmark of 400 such flushes, one run each:
+
+| Policy | Write amplification | Mean runs | Files per flushed byte |
+|---|--:|--:|--:|
+| Two tiers | 2.56 | 8.1 | 1.18 |
+| Middle tiers | 2.93 | 6.3 | 1.20 |
+| And a cursor that continues | 2.95 | 6.5 | 1.05 |
+
+The first version of that benchmark had flushes that met exactly, and showed 1.02 for all three.
+
 ## What remains
 
 - Each ingestion still lists all tables: about 1.5 µs per table in the profile of the scaled store, or 60 ms at 1 TB (extrapolated).

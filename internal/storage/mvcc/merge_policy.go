@@ -192,7 +192,7 @@ func (s *Store) getSectionBacklog(l *tableLayout, index int) float64 {
 }
 
 // selectMergeBounds returns the next keys from the section's cursor on that are nearly as
-// deep as any. A merge of them ends after one table.
+// deep as any, or that continue the previous merge. A merge of them ends after one table.
 func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, error) {
 	p, measured, cursor := sections[index], l.sections[index], s.merger.cursors[index]
 	minDepth, cursorIndex := (3*measured.depth+3)/4, measured.start
@@ -200,6 +200,9 @@ func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, e
 		cursorIndex = l.findInterval(keyBoundary{key: cursor})
 	}
 	selected := cursorIndex
+	if cursor != nil && selected < measured.end && s.shouldContinuePass(l, index, l.intervals[selected].tiers[p.tier].depth) {
+		minDepth = 1
+	}
 	for ; selected >= measured.end || l.intervals[selected].tiers[p.tier].depth < minDepth; selected++ {
 		if selected >= measured.end {
 			selected, cursor = measured.start-1, nil
@@ -207,6 +210,17 @@ func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, e
 	}
 	lower, err := s.extendToGap(l, p, selected, cursor)
 	return rowcodec.Bounds{Lower: lower, Upper: l.intervals[l.findGapAfter(p.tier, selected, measured.end)].lower.roundUp()}, err
+}
+
+// shouldContinuePass takes the depth at the cursor of a section. A cursor that merged only the deepest keys
+// would leave most files partly excised, and those take their whole size on the disk. A move writes each row
+// once whatever the depth, so it continues through fewer runs than a merge in place.
+func (s *Store) shouldContinuePass(l *tableLayout, index, depth int) bool {
+	maxDepth := l.sections[index].depth
+	if s.movesRows(l, index) {
+		return depth >= max(maxDepth/4, 1)
+	}
+	return isVersionSection(index) && depth >= max((maxDepth+1)/2, 2)
 }
 
 // extendToGap returns where a merge of the interval at index starts. It goes back to the

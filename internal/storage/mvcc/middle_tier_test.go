@@ -296,3 +296,25 @@ func TestPartitionsFormAcrossCrashesAndARemovalOnlyUnlinksFiles(t *testing.T) {
 	}
 	requireEqual(t, "version_count", countVersions(t, session), remainingCount)
 }
+
+func TestCursorContinuesPastAPeakOfDepth(t *testing.T) {
+	store, session := openManualStore(t, vfs.NewMem(), 4<<10)
+	store.SetSpaceUrgent(true)
+	flushKeys := func(start, end byte) {
+		for key := start; key < end; key++ {
+			session.Put([]byte{key}, makeVersion(1, testcheck.MakeRandomText(int(key), 1000)))
+		}
+		session.Commit()
+		requireNoError(t, store.Flush())
+	}
+	for range 2 {
+		flushKeys(0, 100)
+		flushKeys(0, 1)
+		flushKeys(99, 100)
+	}
+	for range 3 {
+		_, err := store.mergeSection(store.getLayout(), upperSection)
+		requireNoError(t, err)
+	}
+	requireEqual(t, "has_upper_tables", store.getLayout().hasTables(upperTier, rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{End: []byte{10}})), false)
+}
