@@ -136,11 +136,14 @@ func readDataFile(ctx context.Context, store objectstore.Store, number int, iden
 }
 
 func decodeDataFile(input io.Reader, number int, identity Identity, visit func(*block) error) (dataFile, error) {
-	reader, summary, name := dataFileReader{input: input}, dataFile{number: number}, getDataFileName(number)
+	reader := readerPool.Get().(*dataFileReader)
+	defer readerPool.Put(reader)
+	reader.input, reader.offset, reader.block = input, 0, block{Identity: identity, rows: reader.block.rows}
+	summary, name := dataFile{number: number}, getDataFileName(number)
 	if err := reader.readHeader(identity, number); err != nil {
 		return summary, fmt.Errorf("file=%s: %w", name, err)
 	}
-	for b, isFirst := (&block{Identity: identity}), true; !b.isLast; isFirst = false {
+	for b, isFirst := &reader.block, true; !b.isLast; isFirst = false {
 		offset := reader.offset
 		err := reader.readBlock(b)
 		switch {
@@ -171,7 +174,11 @@ type dataFileReader struct {
 	input           io.Reader
 	offset          int64
 	buffer, encoded []byte
+	block           block
 }
+
+// readerPool keeps the buffers of a block, which are about half as large as a file.
+var readerPool = sync.Pool{New: func() any { return &dataFileReader{} }}
 
 // readBytes returns a slice that is valid until the next call.
 func (r *dataFileReader) readBytes(byteCount int) ([]byte, error) {

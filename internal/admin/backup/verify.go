@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -112,12 +113,13 @@ func (s *Source) visitBlocks(ctx context.Context, cluster *bulk.Cluster, stage s
 	})
 }
 
+// visitFiles takes the files in random order, because adjacent ones would load the same group.
 func visitFiles(ctx context.Context, files []dataFile, parallelism int, visit func(context.Context, dataFile) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelism)
-	for _, file := range files {
+	for _, index := range rand.Perm(len(files)) {
 		if groupContext.Err() == nil {
-			group.Go(func() error { return visit(groupContext, file) })
+			group.Go(func() error { return visit(groupContext, files[index]) })
 		}
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
