@@ -46,6 +46,7 @@ func TestKilledPartsBackUpToS3AndRestoreAnExactLedger(t *testing.T) {
 	at := load.waitForTransfers(t, 300).result.CommitTimestamp.ToTime()
 	load.waitForTransfers(t, 100)
 
+	runParakv(t, "settings", "set", "--repair-delay=7m", formatEndpoints(source.ListNodes()...))
 	location := append(server.WriteCredentialsFile(t), s3test.GetLocation("ledger"))
 	store := s3test.OpenStore(t, "ledger", server.GetConfig())
 	create := slices.Concat([]string{"backup", "--at=" + at.Format(time.RFC3339Nano), formatEndpoints(source.ListNodes()...)}, location)
@@ -63,13 +64,16 @@ func TestKilledPartsBackUpToS3AndRestoreAnExactLedger(t *testing.T) {
 	}
 
 	target := startTestCluster(t, 3, 0)
-	restore := slices.Concat([]string{"restore", formatEndpoints(target.ListNodes()...)}, location)
+	restore := slices.Concat([]string{"restore", "--skip-settings", formatEndpoints(target.ListNodes()...)}, location)
 	restoring := connectToCluster(t, target, uint64(saved.BackupID))
 	killCommandWhen(t, "the part had written rows", func() bool { return len(readAllRows(t, restoring)) > 0 },
 		slices.Concat(restore, []string{"--part=2/3", "--max-rate=1"})...)
 	runParts(t, []string{"1/3", "3/3"}, restore...)
 	checkRejection(t, "the cluster is closed", "put", "key", "value", "--timeout=2s", formatEndpoints(target.ListNodes()...))
 	runParts(t, []string{"2/3"}, restore...)
+	if settings := runParakv(t, "settings", "show", formatEndpoints(target.ListNodes()...)); !strings.Contains(settings, "5m0s") {
+		t.Errorf("settings=%q, expected the initial repair delay after --skip-settings", settings)
+	}
 	load.applyTransfers(expected, saved.SnapshotTimestamp)
 	if restored := readAllRows(t, connectToCluster(t, target, 0)); !maps.Equal(restored, expected) {
 		t.Errorf("the restored ledger has %d rows, expected exactly the %d rows at snapshot_timestamp=%d", len(restored), len(expected), saved.SnapshotTimestamp)
