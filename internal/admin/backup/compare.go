@@ -49,16 +49,12 @@ func (s *Source) findStartedFiles(ctx context.Context, cluster *bulk.Cluster) (m
 // compareCluster fails with errMismatch unless the cluster has exactly the backup's rows in the spans of the files.
 func (s *Source) compareCluster(ctx context.Context, cluster *bulk.Cluster) error {
 	return s.visitBlocks(ctx, cluster, "comparing the cluster", s.files, func(ctx context.Context, _ dataFile, b *block) error {
-		return compareBlock(ctx, cluster, b)
+		missing, err := findMissingRows(ctx, cluster, b)
+		if err == nil && len(missing) > 0 {
+			err = fmt.Errorf("%w: it lacks key=%.80q", errMismatch, missing[0].Key)
+		}
+		return err
 	})
-}
-
-func compareBlock(ctx context.Context, cluster *bulk.Cluster, b *block) error {
-	missing, err := findMissingRows(ctx, cluster, b)
-	if err == nil && len(missing) > 0 {
-		err = fmt.Errorf("%w: it lacks key=%.80q", errMismatch, missing[0].Key)
-	}
-	return err
 }
 
 // findMissingRows returns the rows of a block that the cluster lacks. Any other

@@ -151,6 +151,9 @@ func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config b
 	if err := s.writeRows(watched, cluster, target); err != nil {
 		return nil, err
 	}
+	if err := s.compareCluster(watched, cluster); err != nil {
+		return nil, err
+	}
 	unfinishedParts, err = s.recordPart(ctx, cluster, true)
 	if err != nil || len(unfinishedParts) > 0 {
 		return unfinishedParts, err
@@ -210,10 +213,7 @@ func (s *Source) writeRows(ctx context.Context, cluster *bulk.Cluster, target ta
 		if err != nil {
 			return err
 		}
-		if err := writer.WriteRows(ctx, rows); err != nil {
-			return err
-		}
-		return compareBlock(ctx, cluster, b)
+		return writer.WriteRows(ctx, rows)
 	})
 }
 
