@@ -29,8 +29,8 @@ The latter appeared only against SeaweedFS.
 A conditional PUT whose response is lost conflicts with itself when it is repeated. The store then compares the object with what it sent.
 That cannot help once another process has changed the manifest again, so every edit of the manifest is also idempotent.
 
-**No multipart uploads.** Files shrank from 64 to 16 MiB, are built in memory, and are sent whole. A killed process leaves no parts
-that cost money, and the limits on their size and count do not apply. 2 TB are 120,000 objects. Reads are ranges of 8 MiB, because a restore
+**No multipart uploads.** Files shrank from 64 to 8 MiB, are built in memory, and are sent whole. A killed process leaves no parts
+that cost money, and the limits on their size and count do not apply. 2 TB are 240,000 objects. Reads are ranges of 8 MiB, because a restore
 consumes a file for seconds, and a response that stays open for that long meets idle timeouts.
 
 ## Dividing a backup
@@ -69,3 +69,36 @@ A resumed restore used to compare every block with the cluster twice before it w
 
 Settings are applied last: a change retention would copy each restored row into the feed, and a short history retention could expire the
 snapshots of the comparison.
+
+## Speed
+
+1,000 MB of random 120-byte rows, 9 nodes with 20,000 ranges on one quiet 32-core virtual machine with one disk. Each figure is one run of the
+commands, in MB/s, and the variants alternated. Files had up to 16 MiB. SeaweedFS ran on the same machine, and does not sync.
+
+| Backup | MB/s | CPU of the machine, s |
+|---|---|---|
+| One process with 16 workers, to a directory, beside the merges of a restart | 182, 194, 197 | 49 to 58 |
+| The same to S3, after those merges | 196, 196, 194 | 53 to 55 |
+| One process with 48 workers (chosen) | 370, 409, 423 | 41 to 50 |
+| Four processes with 16 each | 467, 488, 462 | 43 to 46 |
+
+A worker reads one page at a time, so latency was the limit, and not the store. The cost of 48 workers is memory: a restore of 120 MB peaked at 604 to 672 MiB
+instead of 251 to 264. Files were halved to 8 MiB to limit that of a backup.
+
+| Restore | Comparison at the end (chosen) | Each block compared after its write |
+|---|---|---|
+| 16 workers, queue delay 25 ms | 53, 74, 68 | 95, 79, 77 |
+| 16 workers, 250 ms | 66, 70, 83 | 81, 89, 84 |
+| The same from S3 | 67, 67, 63 | |
+| 48 workers, 250 ms | | 102, 93, 95 |
+| Four processes with 16 each, 250 ms | 98, 102, 99 | 99, 100, 103 |
+
+The wrong guess was that the queue delay held the restore back; by itself it gained little more than the noise. Comparing each block at once
+(FUSEDHASH) overlaps reads with writes and saves about 12% of the CPU, but gains nothing with enough workers, and checks less: a row that changes
+later in the restore goes unnoticed. It was removed. The defaults are now 48 workers and 250 ms, a combination that was timed only on 2 cores, where 120 MB
+took 8.0, 8.9 and 8.4 s against 9.4, 8.6 and 9.2 s at ffcd78c.
+
+**400 MB/s is missed by a factor of four, and no change in the command can reach it.** Every variant with enough workers stops at 100 MB/s with half of the cores
+idle, while the machine writes 9.6 to 10.7 bytes per byte of rows, or about 1,000 MB/s. So the disk is the likely limit, although its own rate was not
+probed in these runs. 400 MB/s would need 4,000 MB/s of writes, and over 60 cores at the measured 160 s of CPU per 1,000 MB. A profile of a node has no single
+cause: the flush 14%, scans 12%, Prepares 7%, apply 6%. What remains is to build tables outside the log and ingest them, which writes about 3 bytes per byte. It was not built.

@@ -20,7 +20,7 @@ cluster serves. After an interruption, the same command finishes the same snapsh
 With --part, several processes share the work, and the last one completes the backup.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(1), requireBackupLocations),
 	}
-	flags := addBulkFlags(command)
+	flags := addBulkFlags(command, backup.DefaultParallelism)
 	flags.addJSONFlag(command)
 	location := addLocationFlags(command)
 	var options backup.CreateOptions

@@ -26,10 +26,10 @@ type bulkFlags struct {
 	queueDelay            time.Duration
 }
 
-func addBulkFlags(command *cobra.Command) *bulkFlags {
+func addBulkFlags(command *cobra.Command, defaultParallelism int) *bulkFlags {
 	f := &bulkFlags{dataFlags: addConnectionFlags(command, defaultBulkTimeout)}
 	flags := command.Flags()
-	flags.IntVar(&f.parallelism, "parallelism", bulk.DefaultParallelism, "spans, files or input chunks in progress; memory grows with it")
+	flags.IntVar(&f.parallelism, "parallelism", defaultParallelism, "spans, files or input chunks in progress; memory grows with it")
 	flags.Uint16Var(&f.maxMegabytesPerSecond, "max-rate", 0, "limit in `MB/s` of keys and values (default: the cluster's spare capacity)")
 	flags.DurationVar(&f.queueDelay, "queue-delay", bulk.DefaultQueueDelay, "latency that the command may add to requests; lower is slower, and spares other clients")
 	return f

@@ -27,7 +27,7 @@ func newExportCommand() *cobra.Command {
 standard output. FILE appears only once it is complete.`,
 		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireLocalPaths),
 	}
-	flags := addBulkFlags(command)
+	flags := addBulkFlags(command, bulk.DefaultParallelism)
 	flags.addEncodingFlag(command)
 	getSpan := addSpanFlags(command, flags.dataFlags)
 	timestamp := addAtFlag(command)

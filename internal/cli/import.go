@@ -25,7 +25,7 @@ concurrent transactions. A key that already has its value is skipped, so an
 interrupted import can be run again. A key with another value is an error.`,
 		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireLocalPaths),
 	}
-	flags := addBulkFlags(command)
+	flags := addBulkFlags(command, bulk.DefaultParallelism)
 	flags.addJSONFlag(command)
 	flags.addEncodingFlag(command)
 	overwrite := command.Flags().Bool("overwrite", false, "replace the values that keys had before the import")

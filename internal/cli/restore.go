@@ -27,7 +27,7 @@ LOCATION is a directory or s3://BUCKET/PREFIX. With --part, several processes sh
 the work, and the last one opens the cluster.`,
 		Args: cobra.MatchAll(cobra.MaximumNArgs(1), requireBackupLocations),
 	}
-	flags := addBulkFlags(command)
+	flags := addBulkFlags(command, backup.DefaultParallelism)
 	flags.addJSONFlag(command)
 	location := addLocationFlags(command)
 	var part backup.Part

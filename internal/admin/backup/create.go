@@ -17,10 +17,13 @@ import (
 )
 
 const (
+	// DefaultParallelism is above that of the other bulk jobs, because a worker reads one page at
+	// a time; see journal/backup-to-object-storage.md.
+	DefaultParallelism = 48
 	// DefaultResumeWindow is the default of CreateOptions.ResumeWindow.
 	DefaultResumeWindow = time.Hour
 	// defaultFileBytes is small, because each worker keeps its file in memory.
-	defaultFileBytes    = 16 << 20
+	defaultFileBytes    = 8 << 20
 	defaultLeaseTimeout = 5 * time.Second
 )
 

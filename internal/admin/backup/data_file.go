@@ -177,7 +177,7 @@ type dataFileReader struct {
 	block           block
 }
 
-// readerPool keeps the buffers of a block, which are about half as large as a file.
+// readerPool keeps the buffers of a block, which are nearly as large as a file.
 var readerPool = sync.Pool{New: func() any { return &dataFileReader{} }}
 
 // readBytes returns a slice that is valid until the next call.

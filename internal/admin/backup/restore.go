@@ -12,6 +12,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
+// closedQueueDelay is high, because a closed cluster has no other client to spare.
+const closedQueueDelay = 250 * time.Millisecond
+
 // RestoreResult describes a restore after one command has done its share.
 type RestoreResult struct {
 	Manifest
@@ -138,7 +141,7 @@ func AbandonRestore(ctx context.Context, cluster *bulk.Cluster) (ID, error) {
 
 // restoreIntoClosedCluster opens the cluster unless other parts are unfinished. watched ends with the restore.
 func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config bulk.Config, target targetState) (unfinishedParts []int, err error) {
-	config.Client.RestoreID = uint64(s.BackupID)
+	config.Client.RestoreID, config.QueueDelay = uint64(s.BackupID), max(config.QueueDelay, closedQueueDelay)
 	cluster, err := bulk.Connect(watched, config)
 	if err != nil {
 		return nil, err
