@@ -190,14 +190,15 @@ func TestInterruptedBackupFinishesItsSnapshotBeyondTheHistoryRetention(t *testin
 	source.waitForCollectionAfter(retention)
 	source.waitUntilExpired(unheld.GetTimestamp())
 	// A power loss may leave a hole in the numbers, and a disk may damage a file.
-	testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, getDataFileName(1))))
-	testcheck.RequireNoError(t, os.Truncate(filepath.Join(directory, getDataFileName(2)), 20))
-	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, getDataFileName(3)+".1"+objectstore.TemporarySuffix), nil, 0o600))
-	kept, err := os.Stat(filepath.Join(directory, getDataFileName(3)))
+	names := listDataFiles(t, objectstore.Directory(directory))
+	testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, names[0])))
+	testcheck.RequireNoError(t, os.Truncate(filepath.Join(directory, names[1]), 20))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, names[2]+".1"+objectstore.TemporarySuffix), nil, 0o600))
+	kept, err := os.Stat(filepath.Join(directory, names[2]))
 	testcheck.RequireNoError(t, err)
 	source.interruptBackup(directory, 2500, smallFiles)
 	saved := source.createBackup(directory)
-	if current, err := os.Stat(filepath.Join(directory, getDataFileName(3))); err != nil || !os.SameFile(kept, current) {
+	if current, err := os.Stat(filepath.Join(directory, names[2])); err != nil || !os.SameFile(kept, current) {
 		t.Errorf("the first whole file was not kept: %v", err)
 	}
 	checkOnlyBackupFiles(t, objectstore.Directory(directory))

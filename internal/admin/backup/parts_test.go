@@ -59,6 +59,15 @@ func checkOnlyBackupFiles(t *testing.T, store objectstore.Store) {
 	}
 }
 
+// listDataFiles returns sorted names, whose numbers have gaps after an interruption.
+func listDataFiles(t *testing.T, store objectstore.Store) []string {
+	t.Helper()
+	names, err := store.ListObjects(t.Context())
+	testcheck.RequireNoError(t, err)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".data") })
+}
+
 func runParts(t *testing.T, partCount int, run func(Part) error) {
 	t.Helper()
 	var group errgroup.Group
@@ -230,7 +239,7 @@ func TestResumedBackupDropsFilesThatOverlap(t *testing.T) {
 	source, rows, directory := startCluster(t, servertest.Options{}), makeRandomRows(3000), t.TempDir()
 	source.putRows(rows)
 	source.interruptBackup(directory, 1000, smallFiles)
-	content, err := os.ReadFile(filepath.Join(directory, firstFile))
+	content, err := os.ReadFile(filepath.Join(directory, listDataFiles(t, objectstore.Directory(directory))[0]))
 	testcheck.RequireNoError(t, err)
 	setFileNumber(content, 500)
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, getDataFileName(500)), content, 0o600))
@@ -260,13 +269,14 @@ func TestBackupContinuesAfterS3WasFullOrLostAFile(t *testing.T) {
 	testcheck.CheckErrorText(t, err, "the backup is incomplete")
 	target.checkClosed(false)
 
+	deletedName := listDataFiles(t, store)[0]
 	source.OnProgress = func(progress bulk.Progress) {
 		if progress.RowCount == int64(len(rows)) {
-			_ = store.DeleteObject(t.Context(), firstFile)
+			_ = store.DeleteObject(t.Context(), deletedName)
 		}
 	}
 	_, err = source.createPart(t.Context(), store, Part{})
-	testcheck.CheckErrorText(t, err, "file="+firstFile+" was deleted during the backup")
+	testcheck.CheckErrorText(t, err, "file="+deletedName+" was deleted during the backup")
 	source.OnProgress = nil
 	_, err = source.createPart(t.Context(), store, Part{})
 	testcheck.RequireNoError(t, err)

@@ -72,8 +72,8 @@ func TestWritesAndBackupsAreExactWhileRangesSplitAndMove(t *testing.T) {
 func checkBackupRows(t *testing.T, saved *Source, expected map[string]string) {
 	t.Helper()
 	actual := map[string]string{}
-	for number := range saved.FileCount {
-		_, err := readDataFile(t.Context(), saved.store, number+1, saved.Identity, func(b *block) error {
+	for _, file := range saved.files {
+		_, err := readDataFile(t.Context(), saved.store, file.number, saved.Identity, func(b *block) error {
 			for _, row := range b.rows {
 				actual[string(row.Key)] = string(row.Value)
 			}
