@@ -94,11 +94,13 @@ instead of 251 to 264. Files were halved to 8 MiB to limit that of a backup.
 | Four processes with 16 each, 250 ms | 98, 102, 99 | 99, 100, 103 |
 
 The wrong guess was that the queue delay held the restore back; by itself it gained little more than the noise. Comparing each block at once
-(FUSEDHASH) overlaps reads with writes and saves about 12% of the CPU, but gains nothing with enough workers, and checks less: a row that changes
+(`f7fc1b14`) overlaps reads with writes and saves about 12% of the CPU, but gains nothing with enough workers, and checks less: a row that changes
 later in the restore goes unnoticed. It was removed. The defaults are now 48 workers and 250 ms, a combination that was timed only on 2 cores, where 120 MB
 took 8.0, 8.9 and 8.4 s against 9.4, 8.6 and 9.2 s at ffcd78c.
 
 **400 MB/s is missed by a factor of four, and no change in the command can reach it.** Every variant with enough workers stops at 100 MB/s with half of the cores
-idle, while the machine writes 9.6 to 10.7 bytes per byte of rows, or about 1,000 MB/s. So the disk is the likely limit, although its own rate was not
+idle, while the machine writes about 10 bytes per byte of rows, or about 1,000 MB/s. So the disk is the likely limit, although its own rate was not
 probed in these runs. 400 MB/s would need 4,000 MB/s of writes, and over 60 cores at the measured 160 s of CPU per 1,000 MB. A profile of a node has no single
 cause: the flush 14%, scans 12%, Prepares 7%, apply 6%. What remains is to build tables outside the log and ingest them, which writes about 3 bytes per byte. It was not built.
+
+A restore takes its files in random order, since adjacent files of large ranges load one group. That was reasoned, not measured: the ranges here are smaller than a file.
