@@ -94,7 +94,7 @@ instead of 251 to 264. Files were halved to 8 MiB to limit that of a backup.
 | Four processes with 16 each, 250 ms | 98, 102, 99 | 99, 100, 103 |
 
 The wrong guess was that the queue delay held the restore back; by itself it gained little more than the noise. Comparing each block at once
-(`f7fc1b14`) overlaps reads with writes and saves about 12% of the CPU, but gains nothing with enough workers, and checks less: a row that changes
+(`e74abc1f`) overlaps reads with writes and saves about 12% of the CPU, but gains nothing with enough workers, and checks less: a row that changes
 later in the restore goes unnoticed. It was removed. The defaults are now 48 workers and 250 ms, a combination that was timed only on 2 cores, where 120 MB
 took 8.0, 8.9 and 8.4 s against 9.4, 8.6 and 9.2 s at ffcd78c.
 
