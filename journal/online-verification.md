@@ -51,4 +51,5 @@ after which a difference is likely, has its own `parakv verify` step.
 Seeds 101, 177 and 229 of 907ddeab reported unchecked routes. The first guess was that incomplete replicas give up every lease. In fact, the route check skipped
 each group with a pending handover, which can wait for its replicas for minutes, and a dead node stretched each attempt to 3 s. It also required groups that placement created meanwhile.
 Only a freeze or an accepted handover changes a group's keys, so equal generations are now compared during a handover too, and only the groups of the run's start are required.
+Seed 22003091 then showed the other half: a group that placement changed every second was never compared, since its response was 3 s old at each comparison. A run now waits once for a dead node without replicas.
 Seeds 18000173 and 18000220 stalled because a pass compared the directory with the voters' generation of one old response, and never asked again.

@@ -105,7 +105,7 @@ func (v *Verifier) startRouteCheckIfDue() {
 		return
 	}
 	b.isCheckingRoutes = true
-	v.checkRoutes(func(check *routeCheck) {
+	v.checkRoutes(nil, func(check *routeCheck) {
 		interval := routeCheckInterval
 		if check.hasDifference() {
 			interval = routeRecheckInterval

@@ -18,6 +18,8 @@ type routeCheck struct {
 	hasDivergentCopies bool
 	// silentNodes did not respond, so their copies were not compared.
 	silentNodes []kv.NodeID
+	// ignoredNodes did not respond either, but have no replicas.
+	ignoredNodes []kv.NodeID
 }
 
 func (c *routeCheck) hasDifference() bool { return len(c.misrouted) > 0 || c.hasDivergentCopies }
@@ -30,8 +32,9 @@ func (c *routeCheck) listMisroutedGroups() (groups []kv.GroupID) {
 }
 
 // checkRoutes compares the routes, attempts to repair them, and passes what it found before the repair to done.
-func (v *Verifier) checkRoutes(done func(*routeCheck)) {
-	v.compareRoutes(nil, func(check *routeCheck) {
+// It does not call omittedNodes.
+func (v *Verifier) checkRoutes(omittedNodes []kv.NodeID, done func(*routeCheck)) {
+	v.compareRoutes(omittedNodes, nil, func(check *routeCheck) {
 		v.hasRouteDifference.Store(check.hasDifference())
 		if !check.hasDifference() {
 			done(check)
@@ -41,7 +44,7 @@ func (v *Verifier) checkRoutes(done func(*routeCheck)) {
 		v.loop.Metrics.Count(metrics.RouteDiffered)
 		v.loop.Logger.Error("the directory disagrees with the groups or with its copies; see 'parakv verify'",
 			"groups", groups, "has_divergent_copies", check.hasDivergentCopies)
-		v.compareRoutes(groups, func(detailed *routeCheck) {
+		v.compareRoutes(slices.Concat(omittedNodes, check.ignoredNodes), groups, func(detailed *routeCheck) {
 			detailed.misrouted = slices.DeleteFunc(detailed.misrouted, func(owner directory.OwnedSpans) bool { return !slices.Contains(groups, owner.Group) })
 			v.repairRoutes(detailed, func() { done(check) })
 		})
@@ -49,10 +52,10 @@ func (v *Verifier) checkRoutes(done func(*routeCheck)) {
 }
 
 // compareRoutes gets the spans of listedGroups, and only the digests of the others.
-func (v *Verifier) compareRoutes(listedGroups []kv.GroupID, done func(*routeCheck)) {
+func (v *Verifier) compareRoutes(omittedNodes []kv.NodeID, listedGroups []kv.GroupID, done func(*routeCheck)) {
 	nodes := []kv.NodeID{v.loop.NodeID}
 	for _, node := range v.loop.Directory.Nodes {
-		if node.IsMember() && node.ID != v.loop.NodeID {
+		if node.IsMember() && node.ID != v.loop.NodeID && !slices.Contains(omittedNodes, node.ID) {
 			nodes = append(nodes, node.ID)
 		}
 	}
@@ -84,6 +87,8 @@ func (c *routeCheck) addResponses(nodes []kv.NodeID, responses []*response) {
 func (c *routeCheck) addSilentNode(node kv.NodeID) {
 	if slices.ContainsFunc(c.directory.Groups, func(group directory.Group) bool { return group.FindReplica(node) != 0 }) {
 		c.silentNodes = append(c.silentNodes, node)
+	} else {
+		c.ignoredNodes = append(c.ignoredNodes, node)
 	}
 }
 

@@ -27,6 +27,8 @@ type Run struct {
 	// uncheckedGroups existed at the start, and were not yet compared with the directory.
 	// A later group gets its keys from one of them.
 	uncheckedGroups []kv.GroupID
+	// ignoredNodes are not called again, because handovers outdate the other responses during their timeout.
+	ignoredNodes []kv.NodeID
 
 	// remainingSpans are the keys that no ended pass has covered.
 	remainingSpans kv.SpanSet
@@ -93,7 +95,8 @@ func (r *Run) addObstacle(format string, arguments ...any) {
 
 // checkRoutes repeats the check until it finds no difference and has covered all groups.
 func (r *Run) checkRoutes(deadline time.Duration) {
-	r.verifier.checkRoutes(func(check *routeCheck) {
+	r.verifier.checkRoutes(r.ignoredNodes, func(check *routeCheck) {
+		r.ignoredNodes = append(r.ignoredNodes, check.ignoredNodes...)
 		routes := &r.report.Routes
 		routes.MisroutedGroups = slices.Compact(slices.Sorted(slices.Values(slices.Concat(routes.MisroutedGroups, check.listMisroutedGroups()))))
 		routes.HasDivergentCopies = routes.HasDivergentCopies || check.hasDivergentCopies
