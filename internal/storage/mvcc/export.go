@@ -80,8 +80,10 @@ func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err erro
 	writer := chunkWriter{header: e.header, targetBytes: targetBytes}
 	for err == nil && len(e.remaining)+len(e.unlisted) > 0 && !writer.isFull() {
 		if len(e.remaining) > 0 {
+			e.view.minTimestamp = e.since
 			err = e.view.iterateBounds(e.remaining[0], func(iterator *mergedIterator) error { return e.exportRows(iterator, &writer) })
 		} else {
+			e.view.minTimestamp = 0
 			err = e.view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, e.unlisted[0]), func(iterator *mergedIterator) error { return e.listKeys(iterator, &writer) })
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
@@ -150,4 +151,29 @@ func collectRows(t *testing.T, chunks [][]byte) map[string]string {
 		}
 	}
 	return values
+}
+
+func TestExportReadsNoTableWithOnlyOlderVersions(t *testing.T) {
+	const runCount, keyCount = 10, 200
+	meter := &tableReadMeter{FS: vfs.NewMem()}
+	store, session := openSessionWithoutMerges(t, Options{Directory: "store", FS: meter, CacheBytes: 1})
+	for runIndex := range runCount {
+		for index := range keyCount {
+			session.Put(makeNumberedKey(index), makeVersion(makeTimestamp(1+runIndex), testcheck.MakeRandomText(runIndex*keyCount+index, 1000)))
+		}
+		session.Commit()
+		requireNoError(t, store.Flush())
+		mergeIntoTier(t, store, upperTier, max(lowerTier-tier(runIndex/2), firstMiddleTier))
+	}
+	// The range deletion is in tables without any version.
+	session.ClearSpans([]kv.Span{kv.MakePointSpan(makeNumberedKey(0))})
+	session.Commit()
+	requireNoError(t, store.Flush())
+	exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeTimestamp(runCount))
+	defer exporter.Close()
+	meter.readBytes.Store(0)
+	requireEqual(t, "row_count", len(collectRows(t, readAllChunks(t, exporter, 1<<20))), keyCount-1)
+	if maxBytes := int64(store.getLayout().byteCount) * 3 / 2 / runCount; meter.readBytes.Load() > maxBytes {
+		t.Errorf("read_bytes=%d, expected at most %d", meter.readBytes.Load(), maxBytes)
+	}
 }

@@ -56,13 +56,14 @@ func (t *tableSet) closeTables() {
 func (s *Store) getLayout() *tableLayout { return s.tables.Load().layout }
 
 // newIterator returns an iterator that stays valid after unpinTables.
-func (t *tableSet) newIterator(source tier, keys rowcodec.Bounds) (*tierIterator, error) {
+func (t *tableSet) newIterator(source tier, keys rowcodec.Bounds, filters ...pebble.BlockPropertyFilter) (*tierIterator, error) {
 	stored := source.makeStoredBounds(keys)
 	// Most point reads are of absent keys, so the last level's filters are used until they
 	// outgrow the cache. Loading one then costs far more than the data block that it saves.
 	rowCount := t.store.counters.rowCount.Load()
 	usesAllFilters := source != lowerTier || rowCount == nil || *rowCount*tableFilterBytesPerRow <= float64(t.store.options.CacheBytes/2)
-	iterator, err := t.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: stored.Lower, UpperBound: stored.Upper, UseL6Filters: usesAllFilters}})
+	options := pebble.IterOptions{LowerBound: stored.Lower, UpperBound: stored.Upper, UseL6Filters: usesAllFilters, PointKeyFilters: filters}
+	iterator, err := t.origin.Clone(pebble.CloneOptions{IterOptions: &options})
 	if err != nil {
 		return nil, err
 	}

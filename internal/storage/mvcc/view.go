@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/pointread"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
@@ -19,6 +23,8 @@ type storeView struct {
 	// pinned is nil unless buffers are those of the store.
 	pinned *writebuffer.Set
 	tables *tableSet
+	// An iterator may omit any of the flushed versions below minTimestamp.
+	minTimestamp hlc.Timestamp
 }
 
 // mergedIterator reads a storeView.
@@ -88,12 +94,16 @@ func (v *storeView) runRead(iterator *mergedIterator, read func(*mergedIterator)
 func (v *storeView) openIterator(buffers []writebuffer.View, keys rowcodec.Bounds) (*mergedIterator, error) {
 	iterator := &mergedIterator{writebuffer.MakeIterator(buffers, keys), make([]*tierIterator, 0, tierCount)}
 	space := rowcodec.Keyspace(keys.Lower[0])
+	var filters []pebble.BlockPropertyFilter
+	if space == rowcodec.KeyspaceVersion && v.minTimestamp > 0 {
+		filters = append(filters, pointread.OldTableFilter(v.minTimestamp))
+	}
 	for source := range tierCount {
 		hasKeyspace := source == lowerTier || space == rowcodec.KeyspaceVersion && v.tables.layout.hasVersions(source)
 		if !hasKeyspace || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
 			continue
 		}
-		tables, err := v.tables.newIterator(source, keys)
+		tables, err := v.tables.newIterator(source, keys, filters...)
 		if err != nil {
 			return nil, errors.Join(err, iterator.closeTiers())
 		}
