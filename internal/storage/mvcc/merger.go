@@ -15,6 +15,8 @@ const (
 	sourceCount   = sectionCount + 2
 	// ingestionCostBytes is about as much work as the syncs of one merge.
 	ingestionCostBytes = 64 << 10
+	// Each ingestion also lists all tables. That limits the frequency of small merges in a large store.
+	listingCostBytesPerTable = 32
 )
 
 // merger holds the state of the merges, which replace Pebble's compactions.
@@ -99,9 +101,10 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	default:
 		sources, readBytes, err = s.mergeSections(layout, sources, s.getMaxMergeCount(totalRate))
 	}
-	s.waitForMergeRead(&m.pacers[0], s.ingestionLocks[upperTier], ingestionCostBytes)
+	fixedCostBytes := ingestionCostBytes + listingCostBytesPerTable*len(layout.tables)
+	s.waitForMergeRead(&m.pacers[0], s.ingestionLocks[upperTier], fixedCostBytes)
 	for _, source := range sources {
-		costBytes := float64(readBytes[source] + ingestionCostBytes)
+		costBytes := float64(readBytes[source] + fixedCostBytes)
 		for index, rate := range rates {
 			m.credits[index] += costBytes * rate / totalRate
 		}

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -94,7 +95,12 @@ type sectionLayout struct {
 
 func newTableLayout(levels [][]pebble.SSTableInfo) *tableLayout {
 	l := &tableLayout{}
-	var tableBounds [][2]keyBoundary
+	tableCount := 0
+	for _, tables := range levels {
+		tableCount += len(tables)
+	}
+	tableBounds := make([][2]keyBoundary, 0, tableCount)
+	l.tables = make([]layoutTable, 0, tableCount)
 	for _, tables := range slices.Backward(levels) {
 		slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int { return cmp.Compare(left.LargestSeqNum, right.LargestSeqNum) })
 		for _, table := range tables {
@@ -156,8 +162,7 @@ func (l *tableLayout) makeIntervals(tableBounds [][2]keyBoundary) {
 
 // findInterval returns the index of the first interval that starts at or above boundary.
 func (l *tableLayout) findInterval(boundary keyBoundary) int {
-	index, _ := slices.BinarySearchFunc(l.intervals, boundary, func(interval keyInterval, target keyBoundary) int { return compareBoundaries(interval.lower, target) })
-	return index
+	return sort.Search(len(l.intervals), func(index int) bool { return compareBoundaries(l.intervals[index].lower, boundary) >= 0 })
 }
 
 func (l *tableLayout) getTableBounds(table layoutTable) rowcodec.Bounds {
