@@ -207,7 +207,9 @@ func (s *Store) writeFilterFile(saved *savedFilter, filter *keyFilter) error {
 	}
 	var pace bytePacer
 	file := tablefs.NewPacedFile(created, func(pieceBytes int) {
-		_ = timers.SleepFor(s.latch.GetContext(), pace.reserveBytes(pieceBytes, filterSaveBytesPerSecond))
+		if !s.options.MergesSynchronously {
+			_ = timers.SleepFor(s.latch.GetContext(), pace.reserveBytes(pieceBytes, filterSaveBytesPerSecond))
+		}
 	})
 	var encoded []byte
 	for chunk := range slices.Chunk(filter.blocks, blocksPerFilterChunk) {
