@@ -98,8 +98,8 @@ func (r *Router) sendBatch(first *Call) {
 
 // sendRequest sends request on the route of call.
 func (r *Router) sendRequest(call *Call, id wire.CallID, request wire.Message) {
-	if call.confirmation != nil {
-		request = r.nameVoter(call)
+	if read, isRead := request.(*wire.Read); isRead && read.Fresh {
+		request = r.queryLocalVoter(call, read)
 	}
 	envelope := wire.Envelope{Group: call.Group, CallID: id, Body: request, MayWait: call.MayWait}
 	if call.isRelayed {

@@ -22,30 +22,30 @@ import (
 
 // readConfirmation is the state of a fresh read that has had a wire.TermQuery.
 type readConfirmation struct {
-	// voter is the follower that the latest delivery names, or zero.
-	voter kv.ReplicaID
 	// report is the latest one, or none.
 	report wire.TermWitness
 	// unconfirmedResult is set once a result has arrived without its report, which may still follow.
 	unconfirmedResult *wire.ReadResult
 }
 
-// queryLocalVoter precedes each delivery of a fresh read. Bulk reads gain little, and would be costly to repeat.
-func (r *Router) queryLocalVoter(call *Call, read *wire.Read) {
-	var voter kv.ReplicaID
-	if !read.IsBulk && !call.isRelayed && (call.confirmation == nil || call.confirmation.unconfirmedResult == nil) {
-		voter = r.findLocalVoter(call.Group, call.target)
+// queryLocalVoter precedes each delivery of a fresh read, so the query leaves with a batch of calls and needs no frame of its
+// own. It returns the request to send, which is valid until its next call. Bulk reads gain little, and would be costly to repeat.
+func (r *Router) queryLocalVoter(call *Call, read *wire.Read) *wire.Read {
+	if read.IsBulk || call.isRelayed || (call.confirmation != nil && call.confirmation.unconfirmedResult != nil) {
+		return read
 	}
-	if voter != 0 {
-		if call.confirmation == nil {
-			call.confirmation = &readConfirmation{}
-		}
-		r.termQuery = wire.TermQuery{Voter: voter, Leader: call.target}
-		r.context.Send(voter.Node(), wire.Envelope{Group: call.Group, CallID: call.id, Body: &r.termQuery})
+	voter := r.findLocalVoter(call.Group, call.target)
+	if voter == 0 {
+		return read
 	}
-	if call.confirmation != nil {
-		call.confirmation.voter = voter
+	if call.confirmation == nil {
+		call.confirmation = &readConfirmation{}
 	}
+	r.termQuery = wire.TermQuery{Voter: voter, Leader: call.target}
+	r.context.Send(voter.Node(), wire.Envelope{Group: call.Group, CallID: call.id, Body: &r.termQuery})
+	r.read = *read
+	r.read.Witness = wire.TermWitness{Voter: voter}
+	return &r.read
 }
 
 // findLocalVoter returns the replica in this node's zone, or zero if that is suspected or leader is in this zone too.
@@ -65,13 +65,6 @@ func (r *Router) findLocalVoter(group kv.GroupID, leader kv.NodeID) kv.ReplicaID
 		}
 	}
 	return 0
-}
-
-// nameVoter returns the request of a call with a confirmation. It is valid until the next call.
-func (r *Router) nameVoter(call *Call) *wire.Read {
-	r.read = *call.Request.(*wire.Read)
-	r.read.Witness = wire.TermWitness{Voter: call.confirmation.voter}
-	return &r.read
 }
 
 // isConfirmed takes the witness of a response to call. A response without one follows a lease query.

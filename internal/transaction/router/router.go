@@ -311,9 +311,6 @@ func (r *Router) send(call *Call) {
 		call.backoffCount = 0
 	}
 	call.target, call.sentAt, call.waiting, call.isRelayed = target, r.context.Now, false, origin != 0
-	if read, isRead := call.Request.(*wire.Read); isRead && read.Fresh {
-		r.queryLocalVoter(call, read)
-	}
 	delay := pacing.WatchDelay
 	if call.IsDeferred {
 		delay = pacing.DeferredWatchDelay
