@@ -19,7 +19,8 @@ machinery: pings beneath gRPC, deferred locks, retries recognized by record key,
 **Measured.** On three processes, a transfer behind a live client's open lock on the fee account took 828 ms, where every transfer had failed. A paused client's
 large transactions refused others for 17 ms, instead of 28 s.
 
-**Tests that changed.** Two hazard scripts held a lock for 1 to 2.5 s in a first attempt. Their holders are now retries with the highest limit.
+**Tests that changed.** Two hazard scripts held a lock for 1 to 2.5 s in a first attempt. Their holders are now retries with the highest limit, like those of two more that had
+passed only because of the limit. On a busy machine, the limit also aborted the holder of a test with real servers, so `servertest` suspends it unless a test is about it.
 
 ## Hung transactions in a queue
 

@@ -73,6 +73,8 @@ type Config struct {
 	ReplaceResponse func(*parakvv1.Request, *parakvv1.Response) *parakvv1.Response
 	// ToleratedStall is as in liveness.Config.
 	ToleratedStall time.Duration
+	// MinBlockingLimit is as in coordinator.Coordinator.
+	MinBlockingLimit time.Duration
 	// MaxVerificationPause, unless it is zero, shortens the pauses of the background verification.
 	// It is for the simulation, whose faults last for less than one of them.
 	MaxVerificationPause time.Duration

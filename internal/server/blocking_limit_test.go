@@ -14,8 +14,9 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/server"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
 // idlePeriod exceeds the blocking limit of a first attempt.
@@ -33,8 +34,10 @@ func (s pausableSocket) Write(output []byte) (int, error) {
 	return s.Conn.Write(output)
 }
 
-func connectPausableNode(t *testing.T, pause *sync.Mutex) testNode {
-	return connectPausableEndpoint(t, sharedCluster.Endpoints[0], pause)
+// startClusterWithBlockingLimit returns an endpoint. Other test clusters have no such limit.
+func startClusterWithBlockingLimit(t *testing.T) string {
+	enableLimit := func(_ int, config *server.Config) { config.MinBlockingLimit = 0 }
+	return servertest.StartCluster(t, servertest.Options{ToleratesStalls: true, Configure: enableLimit}).Endpoints[0]
 }
 
 func connectPausableEndpoint(t *testing.T, endpoint string, pause *sync.Mutex) testNode {
@@ -53,28 +56,28 @@ func connectWithDialer(t *testing.T, dialSocket func(context.Context, string) (n
 
 type stepExchanger func(*parakvv1.Request) error
 
-// runOnGRPCStreams passes a function that returns the stream for a new transaction.
-func runOnGRPCStreams(t *testing.T, test func(t *testing.T, pause *sync.Mutex, getStream func() stepExchanger)) {
+// runOnAllStreams passes a new stream of each kind, whose socket sends nothing while pause is locked.
+func runOnAllStreams(t *testing.T, test func(t *testing.T, node testNode, exchangeStep stepExchanger, pause *sync.Mutex)) {
 	var pause sync.Mutex
+	endpoint := startClusterWithBlockingLimit(t)
 	t.Run("Transact", func(t *testing.T) {
-		node := connectPausableNode(t, &pause)
-		test(t, &pause, func() stepExchanger {
-			stream := node.openRawTransact(t.Context())
-			return func(request *parakvv1.Request) error { return getError(runSteps(stream, request.GetStep())) }
-		})
+		stream := connectPausableEndpoint(t, endpoint, &pause).openRawTransact(t.Context())
+		test(t, connectNode(t, endpoint), func(request *parakvv1.Request) error { return getError(runSteps(stream, request.GetStep())) }, &pause)
 	})
-	t.Run("Multiplex", func(t *testing.T) {
-		stream := connectPausableNode(t, &pause).openMultiplex(t.Context())
-		test(t, &pause, func() stepExchanger {
-			return func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }
+	for name, stream := range map[string]parakvv1.KeyValue_MultiplexClient{
+		"Multiplex": connectPausableEndpoint(t, endpoint, &pause).openMultiplex(t.Context()),
+		"direct":    openDirectStream(t, endpoint), // It sends nothing by itself.
+	} {
+		t.Run(name, func(t *testing.T) {
+			test(t, connectNode(t, endpoint), func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }, &pause)
 		})
-	})
+	}
 }
 
 // A synchronous gRPC library sends nothing between two calls, not even the answer to an HTTP/2 ping.
-func TestGRPCClientThatIsSilentBetweenStepsCommitsItsFirstAttempt(t *testing.T) {
-	runOnGRPCStreams(t, func(t *testing.T, pause *sync.Mutex, getStream func() stepExchanger) {
-		node, key, exchangeStep := connectSharedNode(t), newKeyFactory()("a"), getStream()
+func TestClientThatIsSilentBetweenStepsCommitsItsFirstAttempt(t *testing.T) {
+	runOnAllStreams(t, func(t *testing.T, node testNode, exchangeStep stepExchanger, pause *sync.Mutex) {
+		key := newKeyFactory()("a")
 		id := node.createTransactionID(key)
 		requireNoError(t, exchangeStep(makeStepRequest(id, makeLongBegin(), makeWriteStep(makePut(key, "written")))))
 		pause.Lock()
@@ -85,28 +88,17 @@ func TestGRPCClientThatIsSilentBetweenStepsCommitsItsFirstAttempt(t *testing.T) 
 	})
 }
 
-// requireAbortOfBlockingTransaction holds pause while another client waits for the transaction's lock.
-func requireAbortOfBlockingTransaction(t *testing.T, exchangeStep stepExchanger, pause *sync.Mutex) {
-	node, key := connectSharedNode(t), newKeyFactory()("a")
-	id, step := node.createTransactionID(key), makeGetStep(key)
-	step.GetGet().ForUpdate = true
-	requireNoError(t, exchangeStep(makeStepRequest(id, makeLongBegin(), step)))
-	pause.Lock()
-	node.commitPuts(makePut(key, "rival"))
-	pause.Unlock()
-	testcheck.CheckErrorText(t, exchangeStep(makeStepRequest(id, nil, makeCommitStep(makePut(key, "blocker")))), "blocking_limit=800ms")
-	node.requireValue(key, "rival")
-}
-
-func TestPausedGRPCClientLosesItsLockToAWaiter(t *testing.T) {
-	runOnGRPCStreams(t, func(t *testing.T, pause *sync.Mutex, getStream func() stepExchanger) {
-		requireAbortOfBlockingTransaction(t, getStream(), pause)
-	})
-}
-
-func TestStreamWithoutHeartbeatsLosesItsLockToAWaiter(t *testing.T) {
-	runOnBothStreams(t, func(t *testing.T, stream parakvv1.KeyValue_MultiplexClient) {
-		requireAbortOfBlockingTransaction(t, func(request *parakvv1.Request) error { return exchangeRequest(stream, request) }, new(sync.Mutex))
+func TestPausedClientLosesItsLockToAWaiter(t *testing.T) {
+	runOnAllStreams(t, func(t *testing.T, node testNode, exchangeStep stepExchanger, pause *sync.Mutex) {
+		key := newKeyFactory()("a")
+		id, step := node.createTransactionID(key), makeGetStep(key)
+		step.GetGet().ForUpdate = true
+		requireNoError(t, exchangeStep(makeStepRequest(id, makeLongBegin(), step)))
+		pause.Lock()
+		node.commitPuts(makePut(key, "rival"))
+		pause.Unlock()
+		testcheck.CheckErrorText(t, exchangeStep(makeStepRequest(id, nil, makeCommitStep(makePut(key, "blocker")))), "blocking_limit=800ms")
+		node.requireValue(key, "rival")
 	})
 }
 
@@ -119,16 +111,8 @@ func setMaxBlockingTime(t *testing.T, endpoint string, limit time.Duration) {
 	requireNoError(t, getError(parakvv1.NewClusterClient(connectNode(t, endpoint).connection).GetSettings(t.Context(), &parakvv1.GetSettingsRequest{})))
 }
 
-// makeUnlimitedBegin raises the cluster's setting, and begins a retry that has reached it. No limit then ends that transaction within a test.
-func makeUnlimitedBegin(t *testing.T, endpoint string) *parakvv1.BeginTransaction {
-	setMaxBlockingTime(t, endpoint, parakvv1.MaxTimeout)
-	begin := makeLongBegin()
-	begin.Options = &parakvv1.TransactionOptions{Priority: uint64(hlc.MakeTimestamp(1, hlc.MaxNodeID))}
-	return begin
-}
-
 func TestGoClientRetriesABlockingTransactionUpToTheSetting(t *testing.T) {
-	endpoint := startDedicatedCluster(t).Endpoints[0]
+	endpoint := startClusterWithBlockingLimit(t)
 	setMaxBlockingTime(t, endpoint, 1600*time.Millisecond)
 	config := client.Config{Endpoints: []string{endpoint}, DisableDiscovery: true, IdleTimeout: conditionTimeout, TransactionTimeout: conditionTimeout, SilenceTimeout: conditionTimeout}
 	db, err := client.Connect(t.Context(), config)

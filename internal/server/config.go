@@ -84,6 +84,8 @@ type Config struct {
 	CheckpointLogBytes int
 	// ToleratedStall is as in liveness.Config, so a test can keep a stall of its process from counting as a fault.
 	ToleratedStall time.Duration
+	// MinBlockingLimit is as in node.Config.
+	MinBlockingLimit time.Duration
 	// SharedMemory is as in raftlog.Options.
 	SharedMemory raftlog.SharedMemory
 	// ReplaceResponse is as in node.Config.

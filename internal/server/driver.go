@@ -101,6 +101,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			BatchInterval:      config.BatchInterval,
 			ReplaceResponse:    config.ReplaceResponse,
 			ToleratedStall:     config.ToleratedStall,
+			MinBlockingLimit:   config.MinBlockingLimit,
 		})
 		return err
 	})

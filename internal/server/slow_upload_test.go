@@ -21,10 +21,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-// startSlowUplink returns the address of a proxy that forwards at most 200 kB/s per connection to a shared node.
-func startSlowUplink(t *testing.T) (address string, forwardedBytes *atomic.Int64) {
+// startSlowUplink returns the address of a proxy that forwards at most 200 kB/s per connection to endpoint.
+func startSlowUplink(t *testing.T, endpoint string) (address string, forwardedBytes *atomic.Int64) {
 	forwardedBytes = new(atomic.Int64)
-	endpoint := sharedCluster.Endpoints[0]
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -58,7 +57,7 @@ func TestLargeCommitSucceedsOverASlowUplink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 			defer cancel()
-			address, _ := startSlowUplink(t)
+			address, _ := startSlowUplink(t, sharedCluster.Endpoints[0])
 			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC})
 			requireNoError(t, err)
 			defer db.Close()
@@ -69,7 +68,7 @@ func TestLargeCommitSucceedsOverASlowUplink(t *testing.T) {
 
 func TestUploadOfAStepIsNotIdleTime(t *testing.T) {
 	ctx := newTimeoutContext(t, conditionTimeout)
-	address, _ := startSlowUplink(t)
+	address, _ := startSlowUplink(t, sharedCluster.Endpoints[0])
 	db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, IdleTimeout: time.Second, TransactionTimeout: conditionTimeout})
 	requireNoError(t, err)
 	defer db.Close()
@@ -94,10 +93,11 @@ func startLongUpload(ctx context.Context, t *testing.T, db *client.DB, upload *s
 }
 
 func TestWaiterGetsALockWhoseRollbackIsBehindAnUpload(t *testing.T) {
+	endpoint := startClusterWithBlockingLimit(t)
 	for name, usesGRPC := range map[string]bool{"direct": false, "gRPC": true} {
 		t.Run(name, func(t *testing.T) {
 			ctx := newTimeoutContext(t, conditionTimeout)
-			address, forwardedBytes := startSlowUplink(t)
+			address, forwardedBytes := startSlowUplink(t, endpoint)
 			db, err := client.Connect(ctx, client.Config{
 				Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC, TransactionTimeout: parakvv1.MaxTimeout, IdleTimeout: parakvv1.MaxTimeout,
 			})
@@ -128,7 +128,7 @@ func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 			defer cancel()
-			address, forwardedBytes := startSlowUplink(t)
+			address, forwardedBytes := startSlowUplink(t, sharedCluster.Endpoints[0])
 			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC})
 			requireNoError(t, err)
 			var upload sync.WaitGroup

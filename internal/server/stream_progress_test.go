@@ -21,12 +21,11 @@ func runOnBothStreams(t *testing.T, test func(t *testing.T, stream parakvv1.KeyV
 func TestStreamReadsTheCommitThatItsOtherRequestsWaitFor(t *testing.T) {
 	cluster := startDedicatedCluster(t)
 	node := connectNode(t, cluster.Endpoints[0])
-	begin := makeUnlimitedBegin(t, cluster.Endpoints[0])
 	for name, stream := range map[string]parakvv1.KeyValue_MultiplexClient{"Multiplex": node.openMultiplex(t.Context()), "direct": openDirectStream(t, cluster.Endpoints[0])} {
 		key := newKeyFactory()
 		waitForLocks(t, cluster, false)
 		id := node.createTransactionID(key("a"))
-		sendRequests(t, stream, makeStepRequest(id, begin, makeWriteStep(makePut(key("a"), "locked"))))
+		sendRequests(t, stream, makeStepRequest(id, makeLongBegin(), makeWriteStep(makePut(key("a"), "locked"))))
 		receiveResponses(t, stream, 1)
 		waitForLocks(t, cluster, true)
 		// An unknown field fills the stream's limit, and no other budget.

@@ -17,7 +17,7 @@ func TestStalledCommitIsReportedUntilItsBlockerIsCanceled(t *testing.T) {
 	o := startObserver(t, servertest.Options{ToleratesStalls: true})
 	node, key := connectNode(t, o.cluster.Endpoints[0]), []byte("fees")
 	holderID, stream := node.createTransactionID(key), node.openMultiplex(t.Context())
-	requireNoError(t, exchangeRequest(stream, makeStepRequest(holderID, makeUnlimitedBegin(t, o.cluster.Endpoints[0]), makeWriteStep(makePut(key, "held")))))
+	requireNoError(t, exchangeRequest(stream, makeStepRequest(holderID, makeLongBegin(), makeWriteStep(makePut(key, "held")))))
 	waitForLocks(t, o.cluster, true)
 
 	// Another node forwards the batch, with a name that is too long.

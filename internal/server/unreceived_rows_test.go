@@ -52,7 +52,7 @@ func TestMultiplexShedsReadsOfTransactionsByAbortingThem(t *testing.T) {
 func TestUnreadStreamLosesOnlyTheTransactionThatBlocksARequest(t *testing.T) {
 	// The responses exceed the 16 MiB at which the node stops reading, plus the buffers of the transport.
 	const largeReadCount, idleTimeout = 48, 3 * time.Second
-	endpoint := startDedicatedCluster(t).Endpoints[0]
+	endpoint := startClusterWithBlockingLimit(t)
 	node, largeValue := connectNode(t, endpoint), strings.Repeat("v", parakvv1.MaxValueBytes)
 	for name, stream := range map[string]parakvv1.KeyValue_MultiplexClient{"Multiplex": node.openMultiplex(t.Context()), "direct": openDirectStream(t, endpoint)} {
 		key := newKeyFactory()

@@ -3,6 +3,7 @@ package servertest
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/inprocess"
@@ -34,6 +35,8 @@ func Start(options Options) (*Cluster, error) {
 	configure := options.Configure
 	options.Configure = func(index int, config *server.Config) {
 		config.EnableFaultInjection = true
+		// A lock holder outlasts any stall of the machine. A test of the blocking limit resets this in Configure.
+		config.MinBlockingLimit = time.Hour
 		if configure != nil {
 			configure(index, config)
 		}

@@ -39,7 +39,8 @@ type blockingState struct {
 }
 
 func (t *transaction) getBlockingLimit() time.Duration {
-	return min(initialBlockingLimit<<min(t.blocking.abortCount, maxLimitDoublingCount), t.context.Directory.Settings.MaxBlockingTime)
+	doubled := initialBlockingLimit << min(t.blocking.abortCount, maxLimitDoublingCount)
+	return max(min(doubled, t.context.Directory.Settings.MaxBlockingTime), t.MinBlockingLimit)
 }
 
 // isKeptOpen reports whether the transaction is interactive and has not started to commit.
