@@ -93,6 +93,10 @@ func (p *pool) updateCoordinators() {
 	}
 	p.mutex.Unlock()
 	routes := p.routes.Load()
+	p.zoneReturn.updateShare(routes)
+	if p.zoneReturn.divertedPercent.Load() == 100 {
+		p.pickHealthy(slices.Concat(routes.preferred, routes.preferredOthers), nil, false) // It dials them, which no request does meanwhile.
+	}
 	others := routes.preferredOthers
 	if len(routes.preferred) == 0 {
 		others = routes.fallbackOthers

@@ -22,6 +22,8 @@ type pool struct {
 	// lateResponseAt is when a node last took most of Config.SilenceTimeout, or more, for a ping or a handshake.
 	lateResponseAt atomic.Pointer[time.Time]
 
+	zoneReturn zoneReturn
+
 	mutex sync.Mutex
 	nodes map[string]*node
 	// connections includes those that were replaced and still run.
@@ -147,7 +149,11 @@ func (p *pool) pickConnection(ctx context.Context, avoided *node) (*connection, 
 
 // pickFast returns a healthy connection to an active node that is not slow, or nil.
 func (p *pool) pickFast(routes *routeTable, avoided *node) *connection {
-	for _, nodes := range [...][]*node{routes.preferred, routes.preferredOthers, routes.fallback, routes.fallbackOthers} {
+	tiers := [...][]*node{routes.preferred, routes.preferredOthers, routes.fallback, routes.fallbackOthers}
+	if p.zoneReturn.isDiverted() {
+		tiers = [...][]*node{routes.fallback, routes.preferred, routes.preferredOthers, routes.fallbackOthers}
+	}
+	for _, nodes := range tiers {
 		if connection := p.pickHealthy(nodes, avoided, false); connection != nil {
 			return connection
 		}
