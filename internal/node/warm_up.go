@@ -7,38 +7,48 @@ import (
 
 const (
 	warmUpCheckInterval = 100 * time.Millisecond
-	// maxLeaderWait is how long after its start a node counts a replica without a leader as lagging.
+	// maxLeaderWait is how long after the start of a warm-up a node counts a replica without a leader as lagging.
 	maxLeaderWait = 2 * time.Second
+	// minAbsence is the shortest pause that a warm-up follows.
+	minAbsence = time.Second
+	// minRejoinTime lets the leaders notice the end of a pause or an isolation, and show each replica what it lacks.
+	minRejoinTime = 3 * warmUpCheckInterval
 )
 
-// warmUp is the time from a restart until the node's replicas have applied their logs. Its loops
-// then have a backlog, behind which the requests that it coordinates would wait. Rows are
+// warmUp is the time from a restart, a pause or an isolation until the node's replicas have applied their
+// logs. Its loops then have a backlog, behind which the requests that it coordinates would wait. Rows are
 // imported off the loops, so a node that lacks only those relieves its peers of clients.
 type warmUp struct {
-	// isFinished is the only field that is used off the control loop.
-	isFinished             atomic.Bool
-	startedAt, nextCheckAt time.Duration
+	// isActive is the only field that is used off the control loop.
+	isActive                              atomic.Bool
+	startedAt, earliestEndAt, nextCheckAt time.Duration
 }
 
 // IsSlowForClients reports whether clients should prefer other nodes.
 func (n *Node) IsSlowForClients() bool { return n.IsSlow() || n.isWarmingUp() }
 
-func (n *Node) isWarmingUp() bool {
-	return n.run.Incarnation > 1 && !n.control.warmUp.isFinished.Load()
-}
+func (n *Node) isWarmingUp() bool { return n.control.warmUp.isActive.Load() }
 
 func (c *controlLoop) checkWarmUpIfDue() {
 	w, now := &c.warmUp, c.context.Now
-	if w.isFinished.Load() || now < w.nextCheckAt {
+	if now < w.nextCheckAt {
 		return
 	}
-	if w.nextCheckAt = now + warmUpCheckInterval; w.startedAt == 0 {
+	switch {
+	case w.nextCheckAt == 0:
 		w.startedAt = now
+	case now-w.nextCheckAt >= minAbsence+c.node.config.ToleratedStall || c.node.IsIsolated():
+		w.startedAt, w.earliestEndAt = now, now+minRejoinTime
+		w.isActive.Store(true)
+	}
+	w.nextCheckAt = now + warmUpCheckInterval
+	if !w.isActive.Load() || now < w.earliestEndAt {
+		return
 	}
 	mayLackLeaders := now-w.startedAt >= maxLeaderWait
 	c.node.CollectReadiness(func(readiness Readiness) {
 		if readiness.IsConnected && readiness.UnconfirmedCount+readiness.ReplayingCount == 0 && (readiness.LeaderlessCount == 0 || mayLackLeaders) {
-			w.isFinished.Store(true)
+			w.isActive.Store(false)
 		}
 	})
 }

@@ -24,7 +24,7 @@ type Readiness struct {
 // AddToReadiness adds the Host's voters to readiness.
 func (h *Host) AddToReadiness(readiness *Readiness) {
 	for _, r := range h.replicas {
-		if r.membership.hasVote(r.id) && (r.resynchronization != nil || r.hasLargeBacklog()) {
+		if r.membership.hasVote(r.id) && (r.isCatchingUp() || r.hasLargeBacklog()) {
 			readiness.ReplayingCount++
 		}
 		switch {
@@ -42,6 +42,11 @@ func (h *Host) AddToReadiness(readiness *Readiness) {
 			readiness.LeaderlessCount++
 		}
 	}
+}
+
+// isCatchingUp reports whether the log may lack entries that were committed while the node was down, paused or cut off.
+func (r *Replica) isCatchingUp() bool {
+	return r.resynchronization != nil || r.log.GetLastIndex() < r.leaderCommitIndex
 }
 
 func (r *Replica) isLagging() bool {

@@ -17,9 +17,9 @@ const (
 	maxReplayPause    = 30 * time.Millisecond
 )
 
-// isReplaying reports whether the backlog has entries of the previous run, or of the time between the runs.
+// isReplaying reports whether the backlog has entries of the previous run, or of a time for which the node was absent.
 func (h *Host) isReplaying() bool {
-	return h.replayBytes > 0 || slices.ContainsFunc(h.backlogged, func(r *Replica) bool { return r.resynchronization != nil })
+	return h.replayBytes > 0 || slices.ContainsFunc(h.backlogged, (*Replica).isCatchingUp)
 }
 
 // isReplayPaused never holds while a commit or an election may wait for the replay.

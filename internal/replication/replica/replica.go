@@ -48,6 +48,8 @@ type Replica struct {
 	previousMatchedIndex uint64
 	// withheldIndex is the latest wire.Raft.WithheldIndex.
 	withheldIndex uint64
+	// leaderCommitIndex is the highest that a leader has sent. It is beyond the log only while the replica catches up.
+	leaderCommitIndex uint64
 
 	backlog          backlog
 	steady           steadyPeriod
@@ -251,6 +253,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 		r.supportLeader(message.From, message.Term)
 		r.previousMatchedIndex = max(r.previousMatchedIndex, r.matchedIndex)
 		r.matchedIndex, r.withheldIndex = message.MatchedIndex, message.WithheldIndex
+		r.leaderCommitIndex = max(r.leaderCommitIndex, message.Commit)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if message.IsLogOnly {
 			r.markLogOnly(message.From)

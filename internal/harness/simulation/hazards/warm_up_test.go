@@ -3,6 +3,8 @@ package hazards
 import (
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
 func TestRestartedNodeIsSlowForClientsUntilItHasCaughtUp(t *testing.T) {
@@ -41,4 +43,38 @@ func TestReturningSuccessorTakesTheLeaseOfAFailedNode(t *testing.T) {
 	requireEqual(s, "leaseholder", s.awaitLeaseholder(bob).Host, last)
 	rows.releaseMessages()
 	s.waitUntil("the lease moves", func() bool { return s.awaitLeaseholder(bob).Host == successor })
+}
+
+func TestNodeIsSlowForClientsAfterAnAbsenceUntilItHasCaughtUp(t *testing.T) {
+	for name, startAbsence := range map[string]func(*script, *simulation.Host) (end func()){
+		"pause": func(_ *script, host *simulation.Host) func() {
+			host.Pause()
+			return host.Resume
+		},
+		"isolation": func(s *script, host *simulation.Host) func() { return s.cluster.Network.Isolate(host) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			_, follower, _ := s.getInitialMembers(bob)
+			appends := s.holdMessages(messages{class: replication, key: bob, to: follower})
+			endAbsence := startAbsence(s, follower)
+			s.runFor(2 * time.Second)
+			s.commitBatch(makeTransfer(10)...)
+			endAbsence()
+			s.runFor(time.Second)
+			requireEqual(s, "is_slow without its entries", follower.GetNode().IsSlowForClients(), true)
+			appends.releaseMessages()
+			s.waitUntil("the node has warmed up", func() bool { return !follower.GetNode().IsSlowForClients() })
+		})
+	}
+}
+
+func TestShortPauseStartsNoWarmUp(t *testing.T) {
+	s := startScript(t)
+	_, follower, _ := s.getInitialMembers(bob)
+	follower.Pause()
+	s.runFor(500 * time.Millisecond)
+	follower.Resume()
+	s.runFor(10 * time.Millisecond)
+	requireEqual(s, "is_slow", follower.GetNode().IsSlowForClients(), false)
 }
