@@ -90,6 +90,8 @@ func (g *requestGenerator) sampleValue(field protoreflect.FieldDescriptor, value
 	switch field.Kind() {
 	case protoreflect.BytesKind:
 		return protoreflect.ValueOf([]byte(sampleElement(g.Rand, fuzzKeys...)))
+	case protoreflect.StringKind:
+		return protoreflect.ValueOf(sampleElement(g.Rand, "0", "-7", "text", "18446744073709551616", "-170141183460469231731687303715884105729"))
 	case protoreflect.BoolKind:
 		return protoreflect.ValueOf(true)
 	case protoreflect.EnumKind:
