@@ -28,6 +28,7 @@ var scenariosByFlag = map[string][]chaos.Scenario{
 
 func newChaosCommand() *cobra.Command {
 	config, options := chaos.GetDefaultConfig(), localcluster.GetDefaultOptions()
+	config.OwnsProcess = true
 	command := &cobra.Command{
 		Use:   "chaos --scenario NAME",
 		Short: "Run a fault scenario on a temporary cluster and check the client history",

@@ -97,6 +97,8 @@ type Config struct {
 	// IsMachineBusy omits the checks that need idle cores: the read stalls
 	// of coordinator-crash, and availability beyond what the scenario itself requires.
 	IsMachineBusy bool
+	// OwnsProcess lets Run lower GOMAXPROCS and enlarge the heap during the scenario.
+	OwnsProcess bool
 
 	// Failure applies to coordinator-crash, zone-outage and majority-loss.
 	Failure Failure

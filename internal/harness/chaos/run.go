@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 )
-
-// scenarioGCPercent makes collections of the growing history rare, because they delay requests.
-const scenarioGCPercent = 300
 
 // run is the state that the stages of Run share.
 type run struct {
@@ -58,9 +54,9 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, config Config) (*Re
 		return nil, err
 	}
 	defer r.feedConsumer.stop()
-	previousGCPercent := debug.SetGCPercent(scenarioGCPercent)
+	restoreRuntime := r.tuneRuntime()
 	err := scenarios[config.Scenario](r, ctx)
-	debug.SetGCPercent(previousGCPercent)
+	restoreRuntime()
 	if err != nil {
 		err = fmt.Errorf("scenario=%s: %w", config.Scenario, err)
 	}

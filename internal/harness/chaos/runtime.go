@@ -1,0 +1,32 @@
+package chaos
+
+import (
+	"runtime"
+	"runtime/debug"
+)
+
+// The generator shares its cores with the nodes, at a higher priority. A garbage collection
+// marks the whole history on every idle processor, and so stalls the cluster that it measures.
+const (
+	scenarioGCPercent = 300
+	// ballastBytesPerRate postpones the first collection for about 20 s of load.
+	ballastBytesPerRate, maxBallastBytes = 32 << 10, 2 << 30
+	minProcessorCount, ratePerProcessor  = 4, 6000
+)
+
+// tuneRuntime precedes a scenario. The returned function restores the runtime's settings for the check of the history.
+func (r *run) tuneRuntime() (restore func()) {
+	previousPercent := debug.SetGCPercent(scenarioGCPercent)
+	// The overload scenario has a generator of its own, whose rate is not Config.Rate.
+	if !r.config.OwnsProcess || r.config.Scenario == ScenarioOverload {
+		return func() { debug.SetGCPercent(previousPercent) }
+	}
+	ballast := make([]byte, int(min(r.config.Rate*ballastBytesPerRate, maxBallastBytes)))
+	runtime.GC()
+	previousCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minProcessorCount, int(r.config.Rate/ratePerProcessor))))
+	return func() {
+		runtime.KeepAlive(ballast)
+		runtime.GOMAXPROCS(previousCount)
+		debug.SetGCPercent(previousPercent)
+	}
+}
