@@ -12,14 +12,13 @@ import (
 
 const restoreID = 7
 
-// setRestore returns once the coordinator, the rival and the observer have the change.
+// setRestore returns once SetRestore has succeeded, and the coordinator, the rival and the observer have the change.
 func (s *script) setRestore(isClosed bool, minClusterTime hlc.Timestamp) {
 	s.Helper()
-	s.coordinator.GetNode().SetRestore(restoreID, isClosed, minClusterTime, func(failure *parakvv1.Error) {
-		if failure != nil {
-			s.Errorf("SetRestore: %v", failure)
-		}
+	failure := awaitCallback(s, func(done func(*parakvv1.Error)) {
+		s.coordinator.GetNode().SetRestore(restoreID, isClosed, minClusterTime, done)
 	})
+	requireEqual(s, "set_restore_failure", failure, nil)
 	for _, host := range []*simulation.Host{s.coordinator, s.rival, s.observer} {
 		s.waitUntil("the node has the restore state", func() bool { return (host.GetNode().GetDirectory().Maintenance.RestoreID != 0) == isClosed })
 	}
