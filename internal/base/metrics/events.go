@@ -38,6 +38,7 @@ var (
 	LockWait          = defineEvent("lock_wait")
 	WriteReplayed     = defineEvent("write_replayed")
 	WriteFenced       = defineEvent("write_fenced")
+	DuplicateRevoked  = defineEvent("duplicate_revoked")
 	RejectionFenced   = defineEvent("rejection_fenced")
 	WriteExpired      = defineEvent("write_expired")
 	AddResolvedEarly  = defineEvent("add_resolved_out_of_order")

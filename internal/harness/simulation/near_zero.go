@@ -6,11 +6,14 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
 )
 
-// commitTransfers commits one transfer, or sometimes a stream of them on one account.
+// commitTransfers commits one transfer, or sometimes a stream of them on one account or with duplicates.
 func (c *client) commitTransfers() {
-	if c.random.sampleChance(0.03) {
+	switch sample := c.random.Float64(); {
+	case sample < 0.03:
 		c.streamTransfersNearZero()
-	} else {
+	case sample < 0.09:
+		c.streamDuplicates()
+	default:
 		c.commitBatch(c.generateTransfer())
 	}
 }

@@ -38,6 +38,7 @@ var minPathCounts = map[string]uint64{
 	"event.condition_failed":                  200,
 	"event.condition_unconfirmed":             10,
 	"event.direct_acknowledgement":            500,
+	"event.duplicate_revoked":                 10,
 	"event.rejection_fenced":                  20,
 	"event.request_forwarded":                 100,
 	"event.request_paused":                    20,

@@ -64,6 +64,18 @@ func (m *Acknowledgement) GetResult() PrepareResult {
 	return result
 }
 
+// FindRecentAcknowledgement returns the index of the acknowledgement with lockTimestamp, which is
+// unique, or -1. It searches only the last ones, so that a backlog does not make it slow.
+func FindRecentAcknowledgement(acknowledgements []Acknowledgement, lockTimestamp hlc.Timestamp) int {
+	const maxSearchedCount = 256
+	for index := len(acknowledgements) - 1; index >= max(len(acknowledgements)-maxSearchedCount, 0); index-- {
+		if acknowledgements[index].LockTimestamp == lockTimestamp {
+			return index
+		}
+	}
+	return -1
+}
+
 // codeAcknowledgements copies a decoded Rejection, so an Acknowledgement may outlive its message.
 // The Prepares of one batch usually have equal Paths, so a Path is encoded only if it differs from the previous one.
 func codeAcknowledgements(c *codec.Codec, acknowledgements *[]Acknowledgement) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
@@ -52,6 +53,8 @@ type callerZone struct {
 	// delegate has the direct acknowledgements of the entries above undelegatedIndex that the leader has synced.
 	delegate         kv.ReplicaID
 	undelegatedIndex uint64
+	// delegatedIndex is the last entry whose acknowledgements any follower has been sent.
+	delegatedIndex uint64
 }
 
 // followerDelay measures how long after their commit a follower acknowledges entries.
@@ -149,6 +152,20 @@ func (r *Replica) queueAcknowledgements(entryIndex uint64, acknowledgements []wi
 	}
 }
 
+// WithdrawAcknowledgement implements leaseholder.Replica.
+func (r *Replica) WithdrawAcknowledgement(lockTimestamp hlc.Timestamp) (acknowledgement wire.Acknowledgement, isWithdrawn bool) {
+	for zoneIndex := range r.leadership.callerZones {
+		zone := &r.leadership.callerZones[zoneIndex]
+		index := wire.FindRecentAcknowledgement(zone.acknowledgements, lockTimestamp)
+		if index >= 0 && zone.entryIndexes[index] > zone.delegatedIndex {
+			acknowledgement = zone.acknowledgements[index]
+			zone.removeRange(index, index+1)
+			return acknowledgement, true
+		}
+	}
+	return wire.Acknowledgement{}, false
+}
+
 // acknowledgeCommittedEntries follows each change of the commit index or of a follower's progress.
 func (r *Replica) acknowledgeCommittedEntries() {
 	l := r.leadership
@@ -198,7 +215,7 @@ func (r *Replica) acknowledgeZone(zone *callerZone) (dueAt time.Duration) {
 func (r *Replica) sendAcknowledgements(zone *callerZone, count int, mayWait bool) {
 	r.traceFollowerWait(zone.acknowledgements[:count])
 	r.context.SendAcknowledgements(r.group, zone.acknowledgements[:count], mayWait)
-	zone.removePrefix(count)
+	zone.removeRange(0, count)
 }
 
 // endAcknowledgements redirects the callers of uncommitted entries, which may still take effect.

@@ -43,8 +43,8 @@ func (q *acknowledgementQueue) listBetween(afterIndex, lastIndex uint64) []wire.
 	return q.acknowledgements[q.countThrough(afterIndex):q.countThrough(lastIndex)]
 }
 
-func (q *acknowledgementQueue) removePrefix(count int) {
-	q.entryIndexes, q.acknowledgements = slices.Delete(q.entryIndexes, 0, count), slices.Delete(q.acknowledgements, 0, count)
+func (q *acknowledgementQueue) removeRange(start, end int) {
+	q.entryIndexes, q.acknowledgements = slices.Delete(q.entryIndexes, start, end), slices.Delete(q.acknowledgements, start, end)
 }
 
 // directAcks is a follower's state in the current term.
@@ -73,6 +73,7 @@ func (r *Replica) sendDirectAcks(syncedIndex uint64) {
 				copies = append(copies, zone.acknowledgements[start:end]...)
 				r.traceSync(copies, r.context.SyncedAt)
 				l.message = wire.DirectAck{To: id, Term: r.term, Index: zone.entryIndexes[end-1], Acknowledgements: copies}
+				zone.delegatedIndex = l.message.Index
 				r.send(id, &l.message)
 			}
 		}
@@ -96,6 +97,6 @@ func (r *Replica) observeSynced(index uint64) {
 		r.traceSync(state.pending.acknowledgements[:count], r.context.SyncedAt)
 		r.context.SendAcknowledgements(r.group, state.pending.acknowledgements[:count], false)
 		r.context.Metrics.Add(metrics.DirectAcknowledgement, uint64(count))
-		state.pending.removePrefix(count)
+		state.pending.removeRange(0, count)
 	}
 }

@@ -49,6 +49,8 @@ type testGroup struct {
 type proposedEntry struct {
 	data             []byte
 	acknowledgements []wire.Acknowledgement
+	// isDelegated is set if a follower has the acknowledgements.
+	isDelegated bool
 }
 
 func startGroup(t *testing.T) *testGroup {
@@ -80,7 +82,19 @@ func (g *testGroup) startTerm() {
 func (g *testGroup) HasLease(hlc.Timestamp) bool { return g.hasLease }
 
 func (g *testGroup) Propose(data []byte, acknowledgements []wire.Acknowledgement) {
-	g.proposed = append(g.proposed, proposedEntry{bytes.Clone(data), slices.Clone(acknowledgements)})
+	g.proposed = append(g.proposed, proposedEntry{data: bytes.Clone(data), acknowledgements: slices.Clone(acknowledgements)})
+}
+
+func (g *testGroup) WithdrawAcknowledgement(lockTimestamp hlc.Timestamp) (wire.Acknowledgement, bool) {
+	for entryIndex := range g.proposed {
+		entry := &g.proposed[entryIndex]
+		if index := wire.FindRecentAcknowledgement(entry.acknowledgements, lockTimestamp); index >= 0 && !entry.isDelegated {
+			withdrawn := entry.acknowledgements[index]
+			entry.acknowledgements = slices.Delete(entry.acknowledgements, index, index+1)
+			return withdrawn, true
+		}
+	}
+	return wire.Acknowledgement{}, false
 }
 
 func (*testGroup) FindVoterThatBlocksWrites() kv.NodeID { return 0 }

@@ -24,6 +24,8 @@ type Replica interface {
 	// Propose appends an entry in the current term, and copies its arguments. The
 	// acknowledgements hold as soon as the entry is committed, so any replica may send them.
 	Propose(data []byte, acknowledgements []wire.Acknowledgement)
+	// WithdrawAcknowledgement removes and returns the proposed acknowledgement with lockTimestamp, unless any replica may send it already.
+	WithdrawAcknowledgement(lockTimestamp hlc.Timestamp) (acknowledgement wire.Acknowledgement, isWithdrawn bool)
 	// FindStoragePressure returns the highest pressure among the voters that a commit needs, and its node.
 	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
 	// HasSpaceForPuts reports whether a live majority has disks that are not full.

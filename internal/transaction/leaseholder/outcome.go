@@ -130,7 +130,9 @@ func (l *Leaseholder) handleQuery(query *wire.Query, caller eventloop.Caller) {
 	if !l.admitRequest(query, caller) {
 		return
 	}
-	if result := l.findReplicated(query); result.LockTimestamp != 0 {
+	p := l.findParticipant(query.ID)
+	isRevoked := p != nil && p.IsRevoked // The applied state may have the Lock, but not yet its revocation.
+	if result := l.findReplicated(query); result.LockTimestamp != 0 && !isRevoked {
 		l.Context.Respond(caller, result)
 		return
 	}

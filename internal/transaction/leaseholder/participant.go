@@ -57,8 +57,10 @@ type orderedParticipant struct {
 
 // acceptedPrepare is what recognizes a later delivery of a Prepare.
 type acceptedPrepare struct {
-	sequence      command.Sequence
-	hasRecord     bool
+	sequence  command.Sequence
+	hasRecord bool
+	// isRepeated is set once a later delivery has been promised the result.
+	isRepeated    bool
 	lockTimestamp hlc.Timestamp
 	// encodedKeys has each written key after its length.
 	encodedKeys []byte

@@ -24,9 +24,10 @@ func (l *Leaseholder) handleBatch(batch *wire.PrepareBatch, caller eventloop.Cal
 // the same response and has no effect.
 func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Caller) {
 	if p := l.findParticipant(prepare.Transaction.ID); p != nil {
-		if prepare.Sequence <= p.maxSequence {
+		if prepare.Sequence <= p.maxSequence && !p.IsRevoked {
 			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return p.isPartOf(&a, prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
 				l.Context.Metrics.Count(metrics.WriteReplayed)
+				p.prepares[index].isRepeated = true
 				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareReplicated, LockTimestamp: p.prepares[index].lockTimestamp}})
 				return
 			}
@@ -82,7 +83,11 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		if l.locks.IsSuperseded(r.Owner, write.Key, prepare.Sequence) {
 			continue
 		}
-		if blocker := l.findLockBlocker(r, write.Key, locktable.GetMode(write), now); blocker != nil {
+		blocker := l.findLockBlocker(r, write.Key, locktable.GetMode(write), now)
+		if blocker != nil && l.revokeDuplicate(r, prepare, write, blocker) {
+			blocker = l.findLockBlocker(r, write.Key, locktable.GetMode(write), now)
+		}
+		if blocker != nil {
 			l.blockWrite(r, prepare, write, blocker)
 			return
 		}

@@ -17,7 +17,7 @@ func (s *keyState) checkHolders() {
 		switch {
 		case l.previous != previous || l.state != s:
 			panic(fmt.Sprintf("key=%q has a broken list of holders", s.key))
-		case previous != nil && (l.mode != previous.mode || (l.mode == ModeExclusive && !previous.isCommitted)):
+		case previous != nil && (l.mode != previous.mode || (l.mode == ModeExclusive && !previous.isCommitted && !previous.isRevokedWrite())):
 			panic(fmt.Sprintf("key=%q has locks with mode=%d and mode=%d", s.key, previous.mode, l.mode))
 		case l.writeLockTimestamp != 0 && l.writeLockTimestamp < lockTimestamp:
 			panic(fmt.Sprintf("key=%q has lock_timestamp=%d after %d", s.key, l.writeLockTimestamp, lockTimestamp))

@@ -64,7 +64,7 @@ func (t *Table) FindStalledHolder(owner *Owner, key []byte, mode Mode, now hlc.T
 	}
 	l := state.findFirstOtherLock(owner)
 	if l == nil || l.mode == ModeExclusive || areCompatible(l.mode, mode) || now <= l.getStallTime() {
-		return nil // An exclusive lock is either the only blocker, or a committed one that blocks nothing.
+		return nil // An exclusive lock is either the only blocker, or one that is about to be released.
 	}
 	return l.owner
 }

@@ -55,6 +55,8 @@ const (
 type Owner struct {
 	Transaction     command.Transaction
 	ProposedOutcome ProposedOutcome
+	// IsRevoked is set until Release if the owner's abort is proposed, and final only if that entry is committed.
+	IsRevoked bool
 	// firstLocks backs locks while it is short.
 	locks      []*lock
 	firstLocks [4]*lock
@@ -220,7 +222,7 @@ func (t *Table) IsSuperseded(owner *Owner, key []byte, sequence command.Sequence
 }
 
 // FindLockBlocker returns a transaction whose lock keeps owner from locking key, or nil. An exclusive
-// lock may follow a committed one whose release is proposed, because its command follows in the log.
+// lock may follow a committed or revoked one whose release is proposed, because its command follows in the log.
 func (t *Table) FindLockBlocker(owner *Owner, key []byte, mode Mode) *Owner {
 	if mode == ModeExclusive {
 		return t.findExclusiveBlocker(owner, key, false)
@@ -252,6 +254,7 @@ func (t *Table) findExclusiveBlocker(owner *Owner, key []byte, isReservation boo
 	if state := t.findKey(key); state != nil {
 		for l := state.last; l != nil; l = l.previous {
 			isEnding := l.mode == ModeExclusive && l.isCommitted && (isReservation || l.owner.ProposedOutcome == OutcomeCommitting)
+			isEnding = isEnding || (l.isRevokedWrite() && !isReservation)
 			if l.owner != owner && !isEnding {
 				return l.owner
 			}
@@ -259,6 +262,8 @@ func (t *Table) findExclusiveBlocker(owner *Owner, key []byte, isReservation boo
 	}
 	return nil
 }
+
+func (l *lock) isRevokedWrite() bool { return l.owner.IsRevoked && l.preparedMode == ModeExclusive }
 
 // HasLock reports whether owner has locked key, other than by a span.
 func (t *Table) HasLock(owner *Owner, key []byte) bool { return t.findKey(key).findLock(owner) != nil }
@@ -349,7 +354,7 @@ func (t *Table) Release(owner *Owner, committed bool) {
 		}
 	}
 	t.releaseSpanLocks(owner)
-	owner.locks, owner.ProposedOutcome = nil, OutcomeUndecided
+	owner.locks, owner.ProposedOutcome, owner.IsRevoked = nil, OutcomeUndecided, false
 	t.WakeWaiters(owner)
 }
 

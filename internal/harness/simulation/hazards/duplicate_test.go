@@ -8,7 +8,7 @@ import (
 )
 
 // Each copy locks the keys whose leaseholders are in its own zone first.
-func TestOlderOfTwoConcurrentCopiesCommitsWithinTwoRounds(t *testing.T) {
+func TestOlderOfTwoConcurrentCopiesCommitsInOneRound(t *testing.T) {
 	s := startScript(t)
 	coordinators := s.cluster.Hosts[6:]
 	makeInsertions := func(number int) (insertions operations) {
@@ -36,5 +36,5 @@ func TestOlderOfTwoConcurrentCopiesCommitsWithinTwoRounds(t *testing.T) {
 		s.runFor(quietPeriod)
 	}
 	s.requireEventCount("transaction_wounded", 0)
-	requireBelow(s, "total_latency", duplicatedTime, 2*singleTime)
+	requireBelow(s, "total_latency", duplicatedTime, singleTime*5/4)
 }
