@@ -14,6 +14,12 @@ func (s *system) applyCommand(id groupID, command request) {
 		s.applyDecide(command.timestamp)
 	case kindResolve:
 		s.resolveLocks(id, command.timestamp)
+	case kindRevocation:
+		if command.write == recordWrite {
+			s.applyDecide(0)
+		} else {
+			s.resolveLocks(id, 0)
+		}
 	case kindCleanup:
 		if s.record.status == statusCommitted {
 			s.record = outcome{}
@@ -29,7 +35,7 @@ func (m *model) leavesResolutionMarker(kind requestKind) bool {
 	switch kind {
 	case kindPrepare:
 		return m.protocol == oneEntryCommit
-	case kindRejection, kindQuery, kindInspect, kindDecide, kindCreateRecord, kindResolve:
+	case kindRejection, kindRevocation, kindQuery, kindInspect, kindDecide, kindCreateRecord, kindResolve:
 		return true
 	default:
 		return false

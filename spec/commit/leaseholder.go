@@ -8,7 +8,7 @@ func (s *system) evaluateRequest(id groupID, e entry) {
 		s.evaluatePrepare(id, e)
 		return
 	case kindQuery:
-		if s.findReplicated(id) != 0 || !s.hasRule(fenceAbsentWrite) {
+		if (s.findReplicated(id) != 0 && !s.isRevoked(id, hideRevokedFromQuery)) || !s.hasRule(fenceAbsentWrite) {
 			s.sendResponse(id, e)
 			return
 		}
@@ -33,9 +33,9 @@ func (s *system) evaluateRequest(id groupID, e entry) {
 // evaluatePrepare mirrors handlePrepare and evaluatePrepare.
 func (s *system) evaluatePrepare(id groupID, e entry) {
 	switch lockTimestamp := s.findAcceptedLockTimestamp(e.write); {
-	case lockTimestamp != 0 && s.hasRule(replayAcceptedPrepare):
+	case lockTimestamp != 0 && s.hasRule(replayAcceptedPrepare) && !s.isRevoked(id, hideRevokedFromReplay):
 		if e.caller != noCaller {
-			s.proposeEntry(id, entry{request{kindReplay, e.write, lockTimestamp}, e.caller}, false)
+			s.proposeEntry(id, entry{request: request{kindReplay, e.write, lockTimestamp}, caller: e.caller}, false)
 		}
 	case !s.isClosed(id) && e.timestamp == 0:
 		e.kind = kindRejection
@@ -103,7 +103,7 @@ func (s *system) sendResponse(from groupID, e entry) {
 	switch e.kind {
 	case kindPrepare, kindReplay:
 		s.handleReplicated(e.write, e.timestamp)
-	case kindRejection:
+	case kindRejection, kindRevocation:
 		s.handleFenced()
 	case kindQuery:
 		s.handleQueried(e.caller, from, s.findReplicated(from))

@@ -43,6 +43,7 @@ func (s system) listLogSteps(id groupID, steps *stepList) {
 	for index := range g.proposed {
 		s.acknowledgeDirectly(id, uint8(index), steps)
 	}
+	s.listRevocations(id, steps)
 
 	oldest := g.proposed[0]
 	s.commitEntries(id, 1)
@@ -67,13 +68,14 @@ func (s *system) commitEntries(id groupID, count uint8) {
 // whose entry is committed, before the leaseholder has applied it.
 func (s system) acknowledgeDirectly(id groupID, index uint8, steps *stepList) {
 	e := s.groups[id].proposed[index]
-	if (e.kind != kindPrepare && e.kind != kindRejection) || e.caller == noCaller {
+	if (e.kind != kindPrepare && e.kind != kindRejection && e.kind != kindRevocation) || e.caller == noCaller {
 		return
 	}
 	if s.hasRule(directAckCommittedPrepare) {
 		s.commitEntries(id, index+1)
 	}
 	s.groups[id].proposed[index].caller = noCaller
+	s.groups[id].proposed[index].isAcknowledged = s.hasDuplicate && e.kind == kindPrepare
 	s.sendResponse(id, e)
 	steps.AddFault(s.state, "a follower of group %d acknowledges %v", id, e.request)
 }

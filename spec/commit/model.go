@@ -24,7 +24,9 @@ type model struct {
 	recoveryCount processID
 	// maxProposedCount limits the unapplied entries of all groups together.
 	maxProposedCount int
-	omittedRule      rule
+	// hasDuplicate lets leaseholders revoke Prepares. It requires parallelCommit.
+	hasDuplicate bool
+	omittedRule  rule
 }
 
 // system is a state with its model. A step copies a system and changes the copy.

@@ -17,12 +17,14 @@ var (
 	parallel  = model{writes: twoGroups, recoveryCount: 1, maxProposedCount: 2}
 	pipelined = model{writes: pipelinedRemote, recoveryCount: 1, maxProposedCount: 2}
 	twoRound  = model{protocol: twoRoundCommit, writes: pipelinedRemote, recoveryCount: 1, maxProposedCount: 2}
+	revoking  = model{writes: twoGroups, recoveryCount: 1, maxProposedCount: 3, hasDuplicate: true}
 	oneEntry  = model{protocol: oneEntryCommit, writes: twoGroups[:1], recoveryCount: 2, maxProposedCount: 3}
 )
 
 func TestPropertiesHold(t *testing.T) {
 	for name, m := range map[string]model{
 		"parallel":                      parallel,
+		"revoking":                      revoking,
 		"pipelined":                     pipelined,
 		"two-round":                     twoRound,
 		"one-entry":                     oneEntry,
@@ -76,6 +78,11 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		retainRecordPastExpiry:           {"retainRecordPastExpiry", parallel, properties[wrongResolution]},
 		sweepLocks:                       {"sweepLocks", parallel, search.Progress},
 		sweepRecords:                     {"sweepRecords", parallel, search.Progress},
+		keepAcknowledgedPrepare:          {"keepAcknowledgedPrepare", revoking, properties[wrongResponse]},
+		keepRepeatedPrepare:              {"keepRepeatedPrepare", revoking, properties[wrongResolution]},
+		keepQueriedPrepare:               {"keepQueriedPrepare", revoking, properties[wrongResolution]},
+		hideRevokedFromQuery:             {"hideRevokedFromQuery", revoking, properties[wrongResolution]},
+		hideRevokedFromReplay:            {"hideRevokedFromReplay", revoking, properties[wrongResponse]},
 		directAckCommittedPrepare:        {"delegateCommittedPrepare", parallel, properties[missingWrite]},
 		keepCommittedRecord:              {"keepCommittedRecord", parallel, properties[wrongResolution]},
 		commitOnlyExistingRecord:         {"commitOnlyExistingRecord", parallel, properties[wrongResponse]},

@@ -18,6 +18,8 @@ const (
 	kindReplay
 	// kindRejection is only proposed. It is the fence of a Prepare that gives way to another transaction.
 	kindRejection
+	// kindRevocation is only proposed. It aborts and fences a proposed Prepare.
+	kindRevocation
 )
 
 // request is a message to a leaseholder, or the command that it proposes for it.
@@ -30,7 +32,7 @@ type request struct {
 }
 
 func (r request) String() string {
-	name := [...]string{"None", "Prepare", "Query", "Inspect", "Decide", "Decide with record", "Resolve", "Cleanup", "replay", "refusal"}[r.kind]
+	name := [...]string{"None", "Prepare", "Query", "Inspect", "Decide", "Decide with record", "Resolve", "Cleanup", "replay", "refusal", "revocation"}[r.kind]
 	switch r.kind {
 	case kindPrepare, kindReplay, kindRejection:
 		return fmt.Sprintf("%s(write=%d stamp=%d)", name, r.write, r.timestamp)
@@ -95,7 +97,7 @@ func (s system) deliverRequest(caller processID, to groupID, r request, steps *s
 		return
 	}
 	isSpontaneous := r.kind == kindInspect && !s.isSwept()
-	s.evaluateRequest(to, entry{r, caller})
+	s.evaluateRequest(to, entry{request: r, caller: caller})
 	switch {
 	case caller == noCaller:
 		steps.AddFault(s.state, "group %d evaluates %v, whose response is lost", to, r)

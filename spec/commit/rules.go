@@ -29,6 +29,11 @@ const (
 	retainRecordPastExpiry
 	sweepLocks
 	sweepRecords
+	keepAcknowledgedPrepare
+	keepRepeatedPrepare
+	keepQueriedPrepare
+	hideRevokedFromQuery
+	hideRevokedFromReplay
 
 	// Follower.
 	directAckCommittedPrepare

@@ -101,6 +101,8 @@ type group struct {
 type entry struct {
 	request
 	caller processID
+	// isAcknowledged is set once a follower has responded to the Prepare.
+	isAcknowledged bool
 }
 
 // stagingRecord is the immutable content of the STAGING record.
