@@ -90,5 +90,4 @@ The transfers from p45 to p55, in the third round:
 
 On disk, syncs take 6 to 7 ms of the p99 on 9 nodes, which none of these designs removes. Locks, admission and the network explain little.
 
-The loop stages are elapsed time, so they do not separate long work from preemption. That is the next question: compare a slow batch's
-thread time with its duration, on an uncontended host.
+The loop stages are elapsed time, so they do not separate long work from preemption. [loop-stalls.md](loop-stalls.md) does, and refutes the first row above.
