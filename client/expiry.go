@@ -122,7 +122,17 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 			selection.OnProgress(progress)
 		}
 	}
-	err := db.callExpiryService(ctx, func(err error) { reportProgress(err.Error()) }, func(ctx context.Context, service parakvv1.ExpiryClient, resetTimeout func()) error {
+	onRetry := func(err error) { reportProgress(err.Error()) }
+	if !isCountOnly {
+		// Every deleting request has this timestamp, so one that was abandoned and arrives late deletes no later row.
+		err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service parakvv1.ExpiryClient, _ func()) error {
+			return resolveBeforeTimestamp(ctx, service, selection.Prefix, &progress.Before)
+		})
+		if err != nil {
+			return progress, err
+		}
+	}
+	err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service parakvv1.ExpiryClient, resetTimeout func()) error {
 		// A count starts again, and a deletion finds only the rows that remain.
 		start, earlierRowCount := service.DeleteSpan, progress.RowCount
 		if isCountOnly {
@@ -139,6 +149,19 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 		})
 	})
 	return progress, err
+}
+
+// resolveBeforeTimestamp replaces a zero or future timestamp with the present. The end of ctx ends the count that it starts.
+func resolveBeforeTimestamp(ctx context.Context, service parakvv1.ExpiryClient, prefix []byte, before *Timestamp) error {
+	stream, err := service.CountRows(ctx, &parakvv1.RowSelection{Prefix: prefix, BeforeTimestamp: uint64(*before)})
+	if err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err == nil {
+		*before = Timestamp(first.BeforeTimestamp)
+	}
+	return err
 }
 
 // receiveSpanProgress returns nil after the response that finishes the stream.

@@ -25,6 +25,9 @@ the write budget delays is checked in full. The variant with lookups was not tim
 **A stale rule.** A node that is cut off from the system group would go on with a removed rule, or with an age that was raised because it was too short. A sweep reads the clock, then
 refreshes the directory, and takes its cutoff from that earlier reading. So every deleted row had expired under a rule in force, however late the request arrives.
 
+**A delayed `DeleteSpan` lost data.** At first the node chose the timestamp of a call that had none. An independent test delayed the Go client's first attempt by 3 s. The retry succeeded,
+a new row was written, and the abandoned attempt then deleted it. A deleting call must now name a past timestamp, which the client gets from a count. The simulation had missed this, because it starts below the service.
+
 **Overlapping prefixes are refused.** With `a/` at an hour and `a/b/` at a day, the operator probably means an exception, and two independent sweeps would delete it after an hour.
 
 **The feed marks both causes,** in the change row only, so the format of versions is unchanged. The simulation needs that mark as well: no client hears of these transactions,

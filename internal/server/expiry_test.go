@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -71,10 +72,13 @@ func TestExpiryServiceEnforcesItsLimits(t *testing.T) {
 		_, err = service.SetExpiryRule(ctx, &parakvv1.SetExpiryRuleRequest{Rule: rule})
 		requireReason(err, expected)
 	}
-	stream, err := service.DeleteSpan(ctx, &parakvv1.RowSelection{})
-	testcheck.RequireNoError(t, err)
-	_, err = stream.Recv()
-	requireReason(err, invalid)
+	// Without a past timestamp, a delayed call could delete the rows that were written during its delay.
+	for _, selection := range []*parakvv1.RowSelection{{BeforeTimestamp: 1}, {Prefix: []byte("a")}, {Prefix: []byte("a"), BeforeTimestamp: math.MaxUint64}} {
+		stream, err := service.DeleteSpan(ctx, selection)
+		testcheck.RequireNoError(t, err)
+		_, err = stream.Recv()
+		requireReason(err, invalid)
+	}
 
 	earlier, err := service.ListExpiryRules(ctx, &parakvv1.ListExpiryRulesRequest{})
 	testcheck.RequireNoError(t, err)

@@ -276,7 +276,7 @@ type RowSelection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must not be empty.
 	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// If not 0, only the rows whose commit timestamp is below this one. It never selects a row that was written after the call began.
+	// Only the rows whose commit timestamp is below this one. CountRows takes 0, or a future timestamp, as the present.
 	BeforeTimestamp uint64 `protobuf:"varint,2,opt,name=before_timestamp,json=beforeTimestamp,proto3" json:"before_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

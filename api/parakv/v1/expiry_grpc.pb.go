@@ -44,8 +44,9 @@ type ExpiryClient interface {
 	RemoveExpiryRule(ctx context.Context, in *RemoveExpiryRuleRequest, opts ...grpc.CallOption) (*ExpiryRules, error)
 	// CountRows reports what DeleteSpan would delete, and changes nothing.
 	CountRows(ctx context.Context, in *RowSelection, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SpanProgress], error)
-	// DeleteSpan deletes the rows in many transactions, and stops if the call ends. A row that is written
-	// meanwhile stays. After a failure, call any node with the before_timestamp of the first response.
+	// DeleteSpan deletes the rows in many transactions, and stops if the call ends. It requires a before_timestamp
+	// that is not in the future, such as that of any response of CountRows. A row that is written later then
+	// stays, however long a call is delayed. After a failure, repeat the same request on any node.
 	DeleteSpan(ctx context.Context, in *RowSelection, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SpanProgress], error)
 }
 
@@ -143,8 +144,9 @@ type ExpiryServer interface {
 	RemoveExpiryRule(context.Context, *RemoveExpiryRuleRequest) (*ExpiryRules, error)
 	// CountRows reports what DeleteSpan would delete, and changes nothing.
 	CountRows(*RowSelection, grpc.ServerStreamingServer[SpanProgress]) error
-	// DeleteSpan deletes the rows in many transactions, and stops if the call ends. A row that is written
-	// meanwhile stays. After a failure, call any node with the before_timestamp of the first response.
+	// DeleteSpan deletes the rows in many transactions, and stops if the call ends. It requires a before_timestamp
+	// that is not in the future, such as that of any response of CountRows. A row that is written later then
+	// stays, however long a call is delayed. After a failure, repeat the same request on any node.
 	DeleteSpan(*RowSelection, grpc.ServerStreamingServer[SpanProgress]) error
 	mustEmbedUnimplementedExpiryServer()
 }

@@ -13,7 +13,11 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/node/expiry"
 )
 
-const spanProgressInterval = time.Second
+const (
+	spanProgressInterval = time.Second
+	// maxBeforeTimestampLead allows for a timestamp from another node's clock.
+	maxBeforeTimestampLead = time.Second
+)
 
 type spanProgressStream = grpc.ServerStreamingServer[parakvv1.SpanProgress]
 
@@ -80,6 +84,10 @@ func (s *expiryService) CountRows(request *parakvv1.RowSelection, stream spanPro
 }
 
 func (s *expiryService) DeleteSpan(request *parakvv1.RowSelection, stream spanProgressStream) error {
+	// If the node chose the timestamp, a delayed call could delete rows that were written after its caller had finished.
+	if request.BeforeTimestamp == 0 {
+		return ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "before_timestamp is 0, expected that of a response of CountRows"))
+	}
 	return s.runSpanDeletion(request, false, stream)
 }
 
@@ -94,6 +102,9 @@ func (s *expiryService) runSpanDeletion(request *parakvv1.RowSelection, isCountO
 	before, err := s.chooseBeforeTimestamp(stream.Context(), request)
 	if err != nil {
 		return err
+	}
+	if lead := hlc.Timestamp(request.BeforeTimestamp).Sub(before); !isCountOnly && lead > maxBeforeTimestampLead {
+		return ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "before_timestamp=%d is %v in the future", request.BeforeTimestamp, lead))
 	}
 	sendProgress := func(progress expiry.Progress, isFinished bool) error {
 		if progress.Failure != nil {
