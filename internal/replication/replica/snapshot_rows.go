@@ -36,6 +36,7 @@ func (r *Replica) isRepair() bool {
 func (r *Replica) mayRequestRows() bool {
 	scheduler, now := &r.host.snapshots, r.context.Now
 	return now >= scheduler.rowsPausedUntil && !r.host.config.Store.IsFlushPacingSuspended() && !r.lacksSpaceForRows() &&
+		!r.host.config.Store.IsNearBacklog() &&
 		(now+pacingBurst >= scheduler.rateLimitedUntil || r.isRepair())
 }
 

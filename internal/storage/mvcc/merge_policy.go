@@ -24,6 +24,8 @@ const (
 	// minMergeBytesPerSecond finishes the merges of a store that is written slowly or no more.
 	minMergeBytesPerSecond = 1 << 20
 	maxMergeBytesPerSecond = 1 << 30
+	// Imports pause importMarginRunCount runs before a section has a backlog.
+	importMarginRunCount = 8
 	// maxUpperRatio is the largest tier, relative to the upper one, that receives it, and maxMiddleRatio is
 	// that for a middle tier. Small runs would make the lower tier rewrite many bytes for each new one.
 	maxUpperRatio  = 256
@@ -167,8 +169,8 @@ func (s *Store) getMergeRate(l *tableLayout, index int) float64 {
 		return 0
 	case s.options.MergesSynchronously:
 		return minMergeBytesPerSecond // The frequency of flushes depends on the clock.
-	case s.getSectionBacklog(l, index) > 0:
-		return maxMergeBytesPerSecond // The flushes may be waiting.
+	case s.isSectionNearBacklog(l, index):
+		return maxMergeBytesPerSecond // Imports or flushes may be waiting.
 	default:
 		return max(bytesPerFlush*s.pace.getFlushesPerSecond(), minMergeBytesPerSecond)
 	}
@@ -183,16 +185,38 @@ func (s *Store) getMergeBacklog() (backlog float64) {
 	return backlog
 }
 
-func (s *Store) getSectionBacklog(l *tableLayout, index int) float64 {
-	backlogDepth := 3.0 * minRunsPerTier
+// getBacklogDepth returns the read cost above which a section has a backlog.
+func (s *Store) getBacklogDepth(l *tableLayout, index int) float64 {
 	if index == lowerSection {
-		backlogDepth = 2*max(s.planTiers(l).lowerDepth, minRunsPerTier) + minRunsPerTier
+		return 2*max(s.planTiers(l).lowerDepth, minRunsPerTier) + minRunsPerTier
 	}
+	return 3 * minRunsPerTier
+}
+
+func (s *Store) getSectionBacklog(l *tableLayout, index int) float64 {
+	backlogDepth := s.getBacklogDepth(l, index)
 	return scaleToUnitInterval(l.sections[index].getReadCost(), backlogDepth, backlogDepth+3*minRunsPerTier)
 }
 
-// selectMergeBounds returns the next keys from the section's cursor on that are nearly as
-// deep as any, or that continue the previous merge. A merge of them ends after one table.
+func (s *Store) isSectionNearBacklog(l *tableLayout, index int) bool {
+	return l.sections[index].getReadCost() > s.getBacklogDepth(l, index)-importMarginRunCount
+}
+
+// IsNearBacklog reports that imports must wait for the merges. A backlog would make the leaders suspend the
+// node's replicas, and a replica that falls behind the log starts its copy again. It only loads atomics.
+func (s *Store) IsNearBacklog() bool {
+	layout := s.getLayout()
+	for index := range sectionCount {
+		if s.isSectionNearBacklog(layout, index) {
+			return true
+		}
+	}
+	return false
+}
+
+// selectMergeBounds returns the next keys from the section's cursor on. A merge of them ends after one table.
+// A move writes each row once whatever the depth, so it skips no keys: each skip would split every table that
+// it passes. A merge in place takes the keys that are nearly as deep as any, or continues the previous one.
 func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, error) {
 	p, measured, cursor := sections[index], l.sections[index], s.merger.cursors[index]
 	minDepth, cursorIndex := (3*measured.depth+3)/4, measured.start
@@ -200,7 +224,7 @@ func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, e
 		cursorIndex = l.findInterval(keyBoundary{key: cursor})
 	}
 	selected := cursorIndex
-	if cursor != nil && selected < measured.end && s.shouldContinuePass(l, index, l.intervals[selected].tiers[p.tier].depth) {
+	if s.movesRows(l, index) || cursor != nil && selected < measured.end && l.shouldContinuePass(index, selected) {
 		minDepth = 1
 	}
 	for ; selected >= measured.end || l.intervals[selected].tiers[p.tier].depth < minDepth; selected++ {
@@ -212,15 +236,11 @@ func (s *Store) selectMergeBounds(l *tableLayout, index int) (rowcodec.Bounds, e
 	return rowcodec.Bounds{Lower: lower, Upper: l.intervals[l.findGapAfter(p.tier, selected, measured.end)].lower.roundUp()}, err
 }
 
-// shouldContinuePass takes the depth at the cursor of a section. A cursor that merged only the deepest keys
-// would leave most files partly excised, and those take their whole size on the disk. A move writes each row
-// once whatever the depth, so it continues through fewer runs than a merge in place.
-func (s *Store) shouldContinuePass(l *tableLayout, index, depth int) bool {
-	maxDepth := l.sections[index].depth
-	if s.movesRows(l, index) {
-		return depth >= max(maxDepth/4, 1)
-	}
-	return isVersionSection(index) && depth >= max((maxDepth+1)/2, 2)
+// shouldContinuePass takes the interval at the cursor of a section. A cursor that merged only the deepest
+// keys would leave most files partly excised, and those take their whole size on the disk.
+func (l *tableLayout) shouldContinuePass(index, intervalIndex int) bool {
+	depth := l.intervals[intervalIndex].tiers[sections[index].tier].depth
+	return isVersionSection(index) && depth >= max((l.sections[index].depth+1)/2, 2)
 }
 
 // extendToGap returns where a merge of the interval at index starts. It goes back to the

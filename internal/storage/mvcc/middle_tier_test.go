@@ -318,3 +318,18 @@ func TestCursorContinuesPastAPeakOfDepth(t *testing.T) {
 	}
 	requireEqual(t, "has_upper_tables", store.getLayout().hasTables(upperTier, rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{End: []byte{10}})), false)
 }
+
+func TestImportsPauseAndMergesRunAtFullSpeedBeforeABacklog(t *testing.T) {
+	store, session := openManualStore(t, vfs.NewMem(), 4<<10)
+	store.SuspendFlushPacing()
+	for !store.IsNearBacklog() {
+		requireEqual(t, "has_backlog", store.HasBacklog(), false)
+		session.Put([]byte("key"), makeVersion(1, "value"))
+		session.Commit()
+		requireNoError(t, store.Flush())
+	}
+	requireEqual(t, "has_backlog", store.HasBacklog(), false)
+	requireEqual(t, "merge_rate", store.getMergeRate(store.getLayout(), upperSection), maxMergeBytesPerSecond)
+	store.mergeWhileDue()
+	requireEqual(t, "is_near_backlog", store.IsNearBacklog(), false)
+}
