@@ -66,8 +66,11 @@ type memoryListener struct {
 
 func (l memoryListener) Addr() net.Addr { return l.address }
 
+// openMemoryListener uses a loopback address, because a host name would start a real lookup. The
+// resolver's global state then belongs to that test's virtual time, and any later lookup ends the process.
 func openMemoryListener() net.Listener {
-	listener, address := bufconn.Listen(memorySocketBytes), fmt.Sprintf("memory-%d.invalid:1", lastListenerIndex.Add(1))
+	index := lastListenerIndex.Add(1)
+	listener, address := bufconn.Listen(memorySocketBytes), fmt.Sprintf("127.255.%d.%d:1", index>>8&0xff, index&0xff)
 	memoryListeners.Store(address, listener)
 	return memoryListener{Listener: listener, address: memoryAddress(address)}
 }
