@@ -15,4 +15,5 @@
 
 **Cost.** If no node can read the record, the command fails later: by up to 3 s per endpoint, and 5 s more.
 
-**Replaced.** This fix could list no locks, because a load balancer reaches no chosen node. [Relayed calls](status-fails-behind-a-load-balancer.md) replaced it and its two tests.
+**Replaced.** This fix could list no locks, because a load balancer reaches no chosen node. [Relayed calls](status-fails-behind-a-load-balancer.md) replaced it and its first test.
+They lost the second backend at first, together with its test. `InspectTransaction` now repeats once through another relay.

@@ -36,6 +36,12 @@ func (p *Pool) DescribeMembers(ctx context.Context, endpoints []string) (*parakv
 	return cluster, nil
 }
 
+// ReplaceFailedRelay is ReplaceFailedBackend for the endpoint that relays the pool's calls. It reports false if none does.
+func (p *Pool) ReplaceFailedRelay(ctx context.Context) bool {
+	route := p.relay.Load()
+	return route != nil && p.ReplaceFailedBackend(ctx, route.selected, []string{route.selected})
+}
+
 // ListAddresses returns the registered address of each member.
 func ListAddresses(members []*parakvv1.NodeAddress) []string {
 	addresses := make([]string, len(members))

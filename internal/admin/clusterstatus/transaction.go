@@ -50,6 +50,15 @@ type LockWait struct {
 // InspectTransaction reads the record of a transaction and its locks on every
 // node. The nodes respond at slightly different times.
 func InspectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints []string, transactionID []byte) (*Transaction, error) {
+	t, err := collectTransaction(ctx, pool, endpoints, transactionID)
+	// The node behind a load balancer may have become isolated after its selection.
+	if err == nil && t.State == StateUnavailable && pool.ReplaceFailedRelay(ctx) {
+		return collectTransaction(ctx, pool, endpoints, transactionID)
+	}
+	return t, err
+}
+
+func collectTransaction(ctx context.Context, pool *adminclient.Pool, endpoints []string, transactionID []byte) (*Transaction, error) {
 	id, err := parakvv1.DecodeTransactionID(transactionID)
 	if err != nil {
 		return nil, err
