@@ -73,9 +73,13 @@ func TestUploadOfAStepIsNotIdleTime(t *testing.T) {
 	requireNoError(t, err)
 	defer db.Close()
 	key := newKeyFactory()("a")
-	requireNoError(t, getError(db.RunTransaction(ctx, func(txn *client.Transaction) error {
+	result, err := db.RunTransaction(ctx, func(txn *client.Transaction) error {
 		return errors.Join(getError(txn.Get(ctx, key)), txn.Put(ctx, key, make([]byte, 512<<10)))
-	})))
+	})
+	requireNoError(t, err)
+	if result.AttemptCount != 1 {
+		t.Errorf("attempt_count=%d, expected 1", result.AttemptCount)
+	}
 }
 
 // startLongUpload returns the size of a batch that has begun to arrive. It would take over a minute, and Close aborts it.
