@@ -166,8 +166,8 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 		if p.hasReceived {
 			hasTrafficUntil, p.hasReceived = now+parkDelay, false
 		}
-		startedAt := now
-		if p.isWoken.Load() || now >= iterationAt {
+		startedAt, hasIterated := now, p.isWoken.Load() || now >= iterationAt
+		if hasIterated {
 			p.isWoken.Store(false)
 			sleepTime := runIteration()
 			now = ReadClock()
@@ -186,7 +186,8 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 		isDedicated := p.options.MoveToCore != nil && p.options.MoveToCore(load.isBusy || now < hasTrafficUntil)
 		p.ignoredSince = never
 		spinTime, isPeriodic := p.options.getPolling(load.isBusy, isDedicated)
-		if isPeriodic && !p.isWoken.Load() {
+		// Events that arrived during an iteration are handled without a sleep, after which the thread would queue for a core.
+		if isPeriodic && !hasIterated && !p.isWoken.Load() {
 			p.ignoredSince = now
 			sleepThread(min(p.options.PollPeriod, iterationAt-now))
 		}
