@@ -41,7 +41,7 @@ All are memory-backed unless stated. The new column includes the [changes to wak
 
 The controller by itself, without the other changes, took 15 nodes on 4 cores at 3,000/s from 9.3 / 24.2 to 6.8 / 17.5.
 
-- The result hardly depends on the factor, as the model predicts near its optimum. I chose 3.
+- The result hardly depends on the factor, as the model predicts near its optimum. I chose 3. On a later commit, 60 nodes at 10,000/s had 4.8 / 8.4 with 3, 4.8 / 9.1 with 2 and 4.5 / 8.8 with 1.
 - The gain is where cores are spare, and **it costs those cores**: 9 more for 60 nodes at 10,000/s. `--batch-interval` buys them back.
 - At 50,000/s the p99 consists of stalls, which pacing does not change.
 - The peak of 9 nodes was 122,800/s for the parent, 113,200 with a limit of 8 ms and 124,900 with 1 ms. With few peers a long interval saves few frames and idles a
