@@ -81,7 +81,8 @@ func (db *DB) changeExpiryRules(ctx context.Context, change func(context.Context
 type RowSelection struct {
 	// Prefix must not be empty.
 	Prefix []byte
-	// Before, if not zero, selects only the rows whose commit timestamp is below it. A row that is written after the call began is never selected.
+	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call takes the moment at which
+	// the cluster first answers. In an outage, that can be long after the call began, and rows that were written meanwhile are selected.
 	Before Timestamp
 	// OnProgress, if set, is called about every second, on the goroutine of the call.
 	OnProgress func(SpanProgress)

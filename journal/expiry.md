@@ -61,6 +61,27 @@ A test deleted one row of 5,000 on an idle cluster and searched every file. The 
 The log recycles its segments, and an idle node never overwrites them. Zeroing each released segment would double the log's writes, so every 24th round of collection retires all present
 segments instead: they are removed, not recycled, once a checkpoint covers them.
 
+## Measurements
+
+docs/benchmarks.md has the figures from two shared cores: 8% more CPU per transfer, which is about 25 µs per key. A `delete-span` costs 6 µs per row and ten visits 4.5 µs, so over half of it is
+unexplained; the merges that a retention of 6 s causes are the suspect. The transfers' p99 rose in each pair, from 44 to 84 ms to 99 to 205 ms, on cores that were three quarters busy with the nodes alone.
+In the run of 14 minutes the cores were saturated and 1% of the transfers timed out. Its final check found no violation, and 19.2 million expired rows.
+
+The first long run used the default memory of a machine with 128 GiB, and each node grew to 2 GB in ten minutes without levelling off. The caches had not reached their limits, so the run was repeated with 1 GiB.
+
+A profile of `delete-span` had 12% in the version cache, where each flushed deletion took a slot. Deletions no longer do, but one run before and one after showed no gain: 12.4 and 13.0 s of CPU.
+
+**Nine nodes on 32 cores at 40,000 transfers/s gave no usable comparison.** The text keys start in one range, so each run began overloaded, and was measured from 26 to 41 s, with an age and a retention of 10 s.
+
+| Run | Without expiry: transfers/s, CPU µs, p99 ms | With expiry |
+|---|---|---|
+| 1 | 42,431, 533, 892 | 39,861, 572, 62 |
+| 2 | 39,966, 541, 55 | 23,892, 409, timeouts |
+| 3 | 39,939, 561, 91 | 27,459, 314, timeouts |
+
+In runs 2 and 3 with expiry, no handover ended in those 15 s, and the load had apparently not been spread. **The cause is not known.** On six overloaded nodes and two cores, the scatter finished within 36 s
+with and without expiry, but later with it. One suspect is that a sweep does not yield to an overloaded leaseholder. Another is that every copy of a replica also sends and checks a list of all keys once its source has collected a deletion.
+
 ## Checks
 
 Ten mutations were run against the scripted tests. Seven failed at once. Of the other three:

@@ -16,7 +16,8 @@ func newDeleteSpanCommand() *cobra.Command {
 		Use:   "delete-span --prefix P [--older-than TIME] --confirm",
 		Short: "Delete all rows with a prefix",
 		Long: `First prints how many rows it selects, and some of their keys. With --confirm it then
-deletes them, in many transactions. A row that is written after the start of the command stays.
+deletes them, in many transactions. A row that is written after the printed cutoff stays.
+The cutoff is --older-than, or the moment at which the cluster first answers if that is earlier.
 TIME is RFC 3339 or a commit timestamp.`,
 		Example: "  parakv delete-span --prefix audit/ --older-than 2030-01-01T00:00:00Z --confirm",
 		Args:    cobra.NoArgs,
