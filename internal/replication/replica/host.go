@@ -71,8 +71,8 @@ type Host struct {
 	// backlogged replicas have entries for ApplyEntries.
 	backlogged []*Replica
 	// replayBytes estimates the entries from before a restart that are not yet applied.
-	replayBytes                    int
-	replayPause, replayPausedUntil time.Duration
+	replayBytes       int
+	replayPausedUntil time.Duration
 	// paced replicas have an entry to propose. The earliest may do so at pacedUntil.
 	paced      []*Replica
 	pacedUntil time.Duration

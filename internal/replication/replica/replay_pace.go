@@ -15,9 +15,6 @@ const (
 	minReplayWait     = 50 * time.Microsecond
 	replayPauseFactor = 16
 	maxReplayPause    = 30 * time.Millisecond
-	// A thread that has slept is rarely preempted, however busy its core is. So a pause
-	// outlasts its cause, and shrinks by 1/replayPauseDecayDivisor with each pass.
-	replayPauseDecayDivisor = 8
 )
 
 // isReplaying reports whether the backlog has entries of the previous run, or of a time for which the node was absent.
@@ -40,12 +37,8 @@ func (h *Host) runReplayPass(applyPass func()) {
 	startedAt, startThreadTime := h.context.ReadMonotonic(), h.config.ReadThreadTime()
 	applyPass()
 	busyTime, finishedAt := h.config.ReadThreadTime()-startThreadTime, h.context.ReadMonotonic()
-	// A goroutine that changes its thread gets an arbitrary busyTime, which costs at most one series of pauses.
-	h.replayPause -= h.replayPause / replayPauseDecayDivisor
+	// A goroutine that changes its thread gets an arbitrary busyTime, which costs at most one pause.
 	if wait := finishedAt - startedAt - busyTime; wait >= minReplayWait {
-		h.replayPause = min(h.replayPause+replayPauseFactor*min(wait, maxReplayPause), maxReplayPause)
-	}
-	if h.replayPause >= replayPauseFactor*minReplayWait {
-		h.replayPausedUntil = finishedAt + h.replayPause
+		h.replayPausedUntil = finishedAt + min(replayPauseFactor*min(wait, maxReplayPause), maxReplayPause)
 	}
 }
