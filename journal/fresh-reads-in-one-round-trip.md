@@ -25,6 +25,8 @@ answered after the read began, so no clock is involved. `router/read_confirmatio
 | 50,000 transfers/s, 5,000 reads/s, on a noisy host | 11.2, 5.6, 5.9 | 6.8, 6.8, 4.4 | 692, 14, 17 | 34, 105, 15 |
 
 In those runs each query left at once, in a frame of its own, and the transfers' p50 at 50,000/s was 10.0, 9.4 and 6.3 ms, against 12.4, 5.3 and 5.7. So it now leaves with its read's batch.
+That version was compared only in virtual time, which has no CPU cost, at 50,000 commits/s and 5,000 reads/s. With and without the term query, three seeds sent about 96,000 frames,
+and the commits' p50 was 3.38 ms. The reads' p50 was 2.5 ms instead of 4.6, and 2 of 6,000 were repeated.
 
 **Side effects.** A decline's confirming read gains too, so `TestDuplicateTakesOneRoundAndADeclineTwo` has its earlier limit again. The changed timing exposed an older bug on the
 default seed: a periodic clock probe counted as data from a leaseholder, which postponed the refusal of calls to it by 1.5 s.
