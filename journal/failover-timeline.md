@@ -80,6 +80,7 @@ run, and its last promise lasts until then. The successors then got 18,000 re-se
 returning its promises, which needs a rule in the lease model first.
 
 Rejected by reasoning: ending promises early when a connection is refused or reset. A proxy can reset it while the leaseholder still serves reads.
+[A later entry](refused-dial-ends-a-promise.md) does so after all.
 
 ## Two scenarios on one machine
 
