@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
@@ -27,8 +28,9 @@ type Collector struct {
 	cache        *DirectoryCache
 	isRunning    bool
 	// periodNumber is the period of cluster time in which the last round began.
-	periodNumber       uint64
-	finishedRoundCount int
+	periodNumber uint64
+	// isRetirementDue is set until a round has retired the log's segments.
+	isRetirementDue bool
 }
 
 // NewCollector returns a Collector whose rounds each wait for a checkpoint.
@@ -58,6 +60,7 @@ func (c *Collector) StartIfDue() {
 	if previous == 0 || previous >= c.periodNumber {
 		return
 	}
+	c.isRetirementDue = c.isRetirementDue || startsRetirement(previous, c.periodNumber, c.loop.NodeID)
 	c.isRunning = true
 	c.cache.RefreshDirectory(func(err error) {
 		if c.isRunning = err == nil; c.isRunning {
@@ -66,6 +69,12 @@ func (c *Collector) StartIfDue() {
 			c.periodNumber = previous
 		}
 	})
+}
+
+// startsRetirement follows cluster time, so that a restart does not postpone the retirement.
+// The node's ID keeps the replicas of a group from writing new segments at the same time.
+func startsRetirement(previousPeriod, period uint64, node kv.NodeID) bool {
+	return (previousPeriod+uint64(node))/roundsPerRetirement != (period+uint64(node))/roundsPerRetirement
 }
 
 // startCollection requires a directory with all changes that were committed before now.
@@ -90,9 +99,8 @@ func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
 
 // finishCollection leaves the garbage to the store's merges.
 func (c *Collector) finishCollection(collection *mvcc.Collection, owners []mvcc.CompleteSpans) {
-	c.finishedRoundCount++
-	// The node's ID keeps the replicas of a group from writing new segments at the same time.
-	isRetirementDue := (c.finishedRoundCount+int(c.loop.NodeID))%roundsPerRetirement == 0
+	isRetirementDue := c.isRetirementDue
+	c.isRetirementDue = false
 	c.loop.RunDiskTask(func() error {
 		if isRetirementDue {
 			c.checkpointer.config.Log.RetireSegments()
