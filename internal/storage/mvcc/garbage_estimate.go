@@ -218,11 +218,14 @@ func (m *mergeStep) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds
 		return err
 	}
 	var inherited garbageSummary
+	var inputRowCount float64
 	for _, tables := range levels {
 		for _, table := range tables {
-			if input := m.inputSummaries[formatFileName(table)]; input.garbage.rowCount > 0 {
-				// ApproximateSpanBytes is the size of the whole file, or of the data blocks within keys.
-				share := min(float64(table.ApproximateSpanBytes)/float64(input.fileBytes), 1)
+			input := m.inputSummaries[formatFileName(table)]
+			// ApproximateSpanBytes is the size of the whole file, or of the data blocks within keys.
+			share := min(float64(table.ApproximateSpanBytes)/float64(max(input.fileBytes, 1)), 1)
+			inputRowCount += share * float64(input.rowCount)
+			if input.garbage.rowCount > 0 {
 				rowCount := 1 + uint64(share*float64(input.garbage.rowCount))
 				inherited.addRows(rowCount, input.garbage.oldest, input.garbage.newest)
 				inherited.overwrites.addShare(input.garbage.overwrites, float64(rowCount)/float64(input.garbage.rowCount))
@@ -230,7 +233,10 @@ func (m *mergeStep) inheritGarbage(summary *garbageSummary, keys rowcodec.Bounds
 		}
 	}
 	if inherited.rowCount > 0 {
-		rowCount := inherited.rowCount - min(summary.rowCount+m.droppedCount, inherited.rowCount-1)
+		// Whole blocks can have far more rows than the merge has read, and each tier would multiply that error.
+		readShare := min(float64(uint64(m.table.rowCount)+m.droppedCount)/max(inputRowCount, 1), 1)
+		rowCount := max(uint64(readShare*float64(inherited.rowCount)), 1)
+		rowCount -= min(summary.rowCount+m.droppedCount, rowCount-1)
 		summary.addRows(rowCount, inherited.oldest, inherited.newest)
 		summary.overwrites.addShare(inherited.overwrites, float64(rowCount)/float64(inherited.rowCount))
 	}

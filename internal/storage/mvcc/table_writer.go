@@ -25,8 +25,8 @@ type tableWriter struct {
 	file      vfs.File
 	writer    *sstwriter.Writer
 	keyBuffer []byte
-	// rowBytes is the size of the keys and values so far.
-	rowBytes int
+	// rowBytes is the size of the keys and values of the rowCount rows so far.
+	rowBytes, rowCount int
 	// garbage and timestamps are stored by finishTable.
 	garbage    garbageSummary
 	timestamps pointread.TimestampBounds
@@ -73,6 +73,7 @@ func (w *tableWriter) convertKey(key []byte) []byte {
 
 func (w *tableWriter) putRow(key, value []byte) error {
 	w.rowBytes += len(key) + len(value)
+	w.rowCount++
 	if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
 		w.timestamps.AddTimestamp(rowcodec.GetVersionTimestamp(key))
 	}
