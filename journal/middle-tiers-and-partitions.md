@@ -48,7 +48,7 @@ Optimistic merges, which discard their output if a flush has changed their sourc
 ## Partly excised files
 
 After a real import of 3.8 GB per node, the files took 28% more than their live parts. The import wrote sorted batches that were larger than the write buffer, so the depth had
-narrow peaks, and the cursor merged only those. It now continues for as long as the depth is a quarter of the highest, or half for a merge in place.
+narrow peaks, and the cursor merged only those. A first change let it continue for as long as the depth was a quarter of the highest, or half for a merge in place.
 A throwaway benchmark of 400 such flushes, one run each:
 
 | Policy | Write amplification | Mean runs | Files per flushed byte |
@@ -59,7 +59,25 @@ A throwaway benchmark of 400 such flushes, one run each:
 
 The first version of that benchmark had flushes that met exactly, and showed 1.02 for all three.
 
+## The rebuild that started again
+
+In a real run with 6 GB per node and a write buffer of 7 MiB, an emptied node had not caught up after 17 minutes. It had received 7.6 GB, and installed 31 states for 6 groups.
+
+1. During a copy, each flush has a few dense spans of imported rows, and sparse live rows everywhere. The cursor of the upper tier jumped between the deepest keys, and each jump split all 30 to 48 tables there: 10,479 pieces of 980 files.
+2. Each ingestion takes time in proportion to those pieces, so the merges fell to 5 MB/s, and the store had a backlog.
+3. The leaders suspended the replicas, which evidently fell behind the log and got new states. Each new state restarts the rows at the first key.
+
+The rule for continuing had not helped: just after an excise, each table resumes at its own next key, so the depth at the cursor is about 1. A move now skips no keys at all, and rows pause 8 runs before a backlog.
+The two changes were measured only together, on the same cluster: the upper tier stayed below 170 MB instead of 870, there was no backlog in any sample, each group installed one state, and the rebuild took 9 minutes.
+
+The scaled write amplification at 1 TB then rose from 7.3 to 11.0, all by garbage merges. A merge inherited the garbage of whole input blocks, however few rows it read, and the many small steps looked like dense garbage.
+Scaling it to the rows that were read gave 7.0.
+
+## The cost on small data
+
+`BenchmarkLedgerNode/default`, three runs of each build at the same time: 42.1, 44.6 and 44.9 CPU µs per transfer before, and 42.0, 43.1 and 45.1 after, with equal write amplification. The later build also reuses some buffers.
+
 ## What remains
 
 - Each ingestion still lists all tables: about 1.5 µs per table in the profile of the scaled store, or 60 ms at 1 TB (extrapolated).
-- Moves still copy rows. The files of a partition are what a move would ship, and the rows of the other tiers, about a sixth of the data, would follow as now.
+- Moves still copy rows, and a new state still restarts a copy. The files of a partition are what a move would ship, and the rows of the other tiers, about a sixth of the data, would follow as now.

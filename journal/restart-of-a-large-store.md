@@ -10,7 +10,16 @@
 | **A file whose digests are a row of the store, and the later part of the key log** | Built. Any doubt about the file only costs time |
 
 Saving at every H new hashes costs the filter's size per H, and a restart adds up to H hashes. H is the filter's bytes divided by 16. For a ledger, with a hash per 78 stored bytes, that adds 0.2 to the write
-amplification, and at 100 GB a restart reads 2.5 GB and adds up to 160 million hashes. Four threads do both. A store below about 5 GB saves nothing.
+amplification, and at 100 GB a restart reads 2.6 to 3.7 GB and adds up to 160 to 230 million hashes. Four threads do both. A store below about 5 GB saves nothing.
+
+| Seconds to the key filter | Before | After |
+|---|--:|--:|
+| 100 GB, extrapolated from a scaled store | 47 | 8 |
+| 1 TB, the same | 407 | 62 |
+| A real filter of 3.7 GB and 234 million hashes, from a cold disk, on four shared cores | | 8.4, 8.9 |
+| A real node of 6 GB, from the start of its process | | 1.5 |
+
+The targets of 5 and 15 s are missed. More threads on more cores were not tried.
 
 **Catching up.** The leader's export for a restarted follower read every table of the group to find the recent versions: 650 MB for 4.8 MB on an 18 GB store. It now passes the tables' timestamp bounds
 to Pebble as a filter. In the test of that, with one new run above nine old ones, it reads a tenth of the store. It was not timed on a large store.
