@@ -17,6 +17,9 @@ Milliseconds of virtual time in `commitbench`'s cluster at 20,000 transfers/s, f
 | The loser, before | 5.6 | 6.9 | 7.8 | 8.3 |
 | The loser, with revocation | 5.2 | 5.4 | 6.4 | 8.0 |
 
+On real processes, its gain in the p99 is not shown. Alternating runs of 3 memory-backed nodes at 2,000/s shared four cores of a busy machine. Their p99 was 5.8, 5.9 and 6.2 ms without revocation,
+and 7.2, 4.2 and 6.1 with it. Lock waits were below 0.1 ms of it in both. The losers' median fell from 5.9, 5.9 and 6.0 ms to 5.5, 4.9 and 5.5.
+
 ## Options
 
 | Option | Result |
@@ -48,7 +51,7 @@ locks. **A read may not.** The first draft of the design released them at the pr
 missed a write that commits below its timestamp.
 
 `spec/commit` finds no violation with revocations, and a counterexample without any one of its five rules. Seven mutations of the code, one per condition, each fail a test.
-The simulation's workload now has simultaneous duplicates.
+The simulation's workload now has simultaneous duplicates, and 620 new seeds with 2,998 revocations passed.
 
 ## Costs
 
