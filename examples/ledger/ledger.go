@@ -18,15 +18,22 @@ import (
 
 // The key prefixes. They start with ledger/, because the audit requires every key
 // under them to be the ledger's. Amounts are integers in the currency's smallest unit.
+//
+// An expiry rule deletes rows unconditionally. That is safe for requestPrefix past the callers' retry
+// window, and for the journal. On balances, entries or holds it would destroy money or its record.
 const (
 	// ledger/balance/ACCOUNT is the available balance.
 	balancePrefix = "ledger/balance/"
 	// ledger/entry/ACCOUNT/REQUEST is the amount by which one request changed that balance.
 	entryPrefix = "ledger/entry/"
-	// ledger/hold/REQUEST is money that has left a balance and awaits its capture.
+	// ledger/hold/REQUEST is money that has left a balance and awaits its capture or release.
 	holdPrefix = "ledger/hold/"
 	// ledger/request/REQUEST is the digest of the parameters of a committed request.
 	requestPrefix = "ledger/request/"
+	// ledger/statement/ACCOUNT/TIMESTAMP is an entry with its running balance.
+	statementPrefix = "ledger/statement/"
+	// positionKey is the timestamp through which the statements are complete.
+	positionKey = "ledger/statement-position"
 )
 
 // ExternalAccount stands for money outside the ledger. It is the only account that
@@ -45,10 +52,10 @@ const (
 // error it may have committed: repeat it with the same request ID.
 var (
 	ErrInvalidRequest    = errors.New("invalid request")
-	ErrRequestIDReused   = errors.New("the request ID was used with other parameters")
+	ErrRequestIDReused   = errors.New("the request ID was used with other parameters, or before the retry window")
 	ErrUnknownAccount    = errors.New("unknown account")
 	ErrInsufficientFunds = errors.New("insufficient funds")
-	ErrUnknownHold       = errors.New("the hold does not exist or is already captured")
+	ErrUnknownHold       = errors.New("the hold does not exist, has expired or is already captured")
 )
 
 // identifierPattern excludes the slash, so that no ID reaches into the keys of another.
@@ -60,6 +67,8 @@ type Ledger struct {
 	// AttemptTimeout limits one attempt of a request. The context limits them all.
 	AttemptTimeout time.Duration
 	Logger         *slog.Logger
+	// GetTime is the clock for the deadlines of holds, such as time.Now.
+	GetTime func() time.Time
 }
 
 // Receipt describes a committed request.
@@ -67,6 +76,10 @@ type Receipt struct {
 	CommitTimestamp client.Timestamp
 	// IsDuplicate is set if an earlier call or attempt had committed the request.
 	IsDuplicate bool
+	// Balance is that of the debited account at CommitTimestamp, if IsBalanceKnown is set. A capture
+	// debits no account, and a duplicate past the history retention cannot read the original balance.
+	Balance        int64
+	IsBalanceKnown bool
 }
 
 // OpenAccount creates an account without money. It does not change an existing one.
@@ -101,17 +114,21 @@ func (l *Ledger) RunPayroll(ctx context.Context, requestID, source string, amoun
 		credits, total = append(credits, makePosting(requestID, payee, amounts[payee])...), total+amounts[payee]
 	}
 	r := newRequest(requestID, "pay", source, amounts)
-	return l.commitBatchOnce(ctx, r, append(makePosting(requestID, source, -total), credits...))
+	return l.commitDebitOnce(ctx, r, source, append(makePosting(requestID, source, -total), credits...))
 }
 
 // makePosting changes a balance and records the change. Add takes no exclusive
-// lock, so concurrent requests do not queue on a busy account.
+// lock, so concurrent requests do not queue on a busy account. A debit returns its balance.
 func makePosting(requestID, account string, amount int64) []client.Operation {
 	change := client.Add([]byte(balancePrefix+account), amount)
 	if account == ExternalAccount {
 		change = change.AllowNegative().CreateIfAbsent()
 	}
-	return []client.Operation{change, client.Put([]byte(entryPrefix+account+"/"+requestID), strconv.AppendInt(nil, amount, 10))}
+	if amount < 0 {
+		change = change.WithResult()
+	}
+	// The condition protects the entry from a request ID that is repeated after its row has expired.
+	return []client.Operation{client.PutIfAbsent([]byte(entryPrefix+account+"/"+requestID), strconv.AppendInt(nil, amount, 10)), change}
 }
 
 // request is the idempotency row and the journal record of one call.
@@ -126,11 +143,32 @@ func newRequest(requestID, kind string, parameters ...any) request {
 	return request{key: []byte(requestPrefix + requestID), digest: fmt.Appendf(nil, "%x", digest), journalWrite: makeJournalWrite(requestID, kind)}
 }
 
-// commitBatchOnce puts the idempotency row first. The first false condition is the
+// commitDebitOnce puts the idempotency row first. The first false condition is the
 // one reported, so a duplicate is never mistaken for insufficient funds.
-func (l *Ledger) commitBatchOnce(ctx context.Context, r request, operations []client.Operation) (Receipt, error) {
+func (l *Ledger) commitDebitOnce(ctx context.Context, r request, account string, operations []client.Operation) (Receipt, error) {
 	operations = slices.Insert(operations, 0, client.PutIfAbsent(r.key, r.digest), r.journalWrite)
-	return l.commitOnce(ctx, r, func(ctx context.Context) (client.CommitResult, error) { return l.DB.CommitBatch(ctx, operations...) })
+	receipt, err := l.commitOnce(ctx, r, func(ctx context.Context) (client.CommitResult, error) { return l.DB.CommitBatch(ctx, operations...) })
+	if err != nil || receipt.IsBalanceKnown {
+		return receipt, err
+	}
+	// A duplicate or a lost response has no balance. The money has moved, so a failed read is no error.
+	receipt.Balance, err = l.readBalanceAt(ctx, account, receipt.CommitTimestamp)
+	receipt.IsBalanceKnown = err == nil
+	return receipt, nil
+}
+
+func (l *Ledger) readBalanceAt(ctx context.Context, account string, timestamp client.Timestamp) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.AttemptTimeout)
+	defer cancel()
+	snapshot, err := l.DB.OpenSnapshotAt(timestamp)
+	if err != nil {
+		return 0, err
+	}
+	row, err := snapshot.Get(ctx, []byte(balancePrefix+account))
+	if err != nil {
+		return 0, err
+	}
+	return parseAmount(row)
 }
 
 // commitOnce repeats commit, which must create the row of r, until it has a
@@ -138,8 +176,7 @@ func (l *Ledger) commitBatchOnce(ctx context.Context, r request, operations []cl
 func (l *Ledger) commitOnce(ctx context.Context, r request, commit func(context.Context) (client.CommitResult, error)) (Receipt, error) {
 	for {
 		receipt, err := l.attemptCommit(ctx, r, commit)
-		_, isAmbiguous := errors.AsType[*client.AmbiguousCommitError](err)
-		if !isAmbiguous && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrConflict) {
+		if !isRetryable(err) {
 			return receipt, err
 		}
 		l.Logger.Warn("attempt failed", "key", r.key, "error", err)
@@ -152,13 +189,23 @@ func (l *Ledger) commitOnce(ctx context.Context, r request, commit func(context.
 	}
 }
 
+// isRetryable includes an ambiguous commit, because every commit that is retried has a condition that rejects its duplicate.
+func isRetryable(err error) bool {
+	_, isAmbiguous := errors.AsType[*client.AmbiguousCommitError](err)
+	return isAmbiguous || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrConflict)
+}
+
 func (l *Ledger) attemptCommit(ctx context.Context, r request, commit func(context.Context) (client.CommitResult, error)) (Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.AttemptTimeout)
 	defer cancel()
 	result, err := commit(ctx)
 	failed, isRejected := errors.AsType[*client.ConditionFailedError](err)
 	if !isRejected {
-		return Receipt{CommitTimestamp: result.CommitTimestamp}, err
+		receipt := Receipt{CommitTimestamp: result.CommitTimestamp}
+		if len(result.Balances) > 0 {
+			receipt.Balance, receipt.IsBalanceKnown = result.Balances[0].Value, result.Balances[0].IsKnown
+		}
+		return receipt, err
 	}
 	account := strings.TrimPrefix(string(failed.Key), balancePrefix)
 	switch failed.Failure {

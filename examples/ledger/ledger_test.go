@@ -37,6 +37,8 @@ func startFixture(t *testing.T) *fixture {
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, cluster: startCluster(t)}
 	f.Ledger = &Ledger{DB: f.cluster.Connect(), AttemptTimeout: 10 * time.Second, Logger: slog.New(slog.DiscardHandler)}
+	startTime := time.Now()
+	f.GetTime = func() time.Time { return startTime }
 	for _, account := range []string{"alice", "bob", "shop"} {
 		f.requireNoError(f.OpenAccount(ctx, account))
 	}
@@ -80,24 +82,47 @@ func (f *fixture) requireBalances(expected map[string]int64, expectedHeldAmount 
 	}
 }
 
+// checkStatement requires that the lines of account add up to each running balance, and to the stored balance.
 func (f *fixture) checkStatement(account string) (balance int64) {
 	f.t.Helper()
-	statement, err := f.GetStatement(f.ctx, account)
+	snapshot, err := f.DB.OpenSnapshot(f.ctx, nil)
 	f.requireNoError(err)
-	for _, entry := range statement.Entries {
-		if balance = entry.Balance; balance < 0 {
-			f.t.Errorf("account=%s is negative after entry=%+v", account, entry)
+	f.requireNoError(f.WriteStatements(f.ctx, snapshot.GetTimestamp()))
+	lines, err := f.GetStatement(f.ctx, account, 0)
+	f.requireNoError(err)
+	var total int64
+	for _, line := range lines {
+		total += line.Amount
+		if line.Balance != total || total < 0 {
+			f.t.Errorf("line=%+v, expected the non-negative balance %d", line, total)
+		}
+		if line.CommitTimestamp <= snapshot.GetTimestamp() {
+			balance = total
 		}
 	}
-	if balance != statement.Balance {
-		f.t.Errorf("the entries of account=%s sum to %d, but its balance=%d", account, balance, statement.Balance)
+	if stored, err := f.readBalanceAt(f.ctx, account, snapshot.GetTimestamp()); err != nil || stored != balance {
+		f.t.Errorf("the lines of account=%s sum to %d, but its balance=%d error=%v", account, balance, stored, err)
 	}
 	return balance
 }
 
+func TestReceiptHasTheBalanceOfTheOriginalCommit(t *testing.T) {
+	f := startFixture(t)
+	first := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 30))
+	f.cluster.LoseNextCommitResponse()
+	lost := f.requireCommit(f.Transfer(f.ctx, "t2", "alice", "bob", 20))
+	repeated := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 30))
+	for receipt, expected := range map[Receipt]int64{first: 70, lost: 50, repeated: 70} {
+		if !receipt.IsBalanceKnown || receipt.Balance != expected {
+			t.Errorf("receipt=%+v, expected balance=%d", receipt, expected)
+		}
+	}
+	f.requireBalances(map[string]int64{"alice": 50, "bob": 50}, 0)
+}
+
 func TestJournalListsEachCommittedRequestOnce(t *testing.T) {
 	f := startFixture(t)
-	held := f.requireCommit(f.PlaceHold(f.ctx, "h1", "alice", 10))
+	held := f.requireCommit(f.PlaceHold(f.ctx, "h1", "alice", 10, time.Hour))
 	captured := f.requireCommit(f.CaptureHold(f.ctx, "c1", "h1", "shop", 10))
 	paid := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 10))
 	f.requireCommit(f.CaptureHold(f.ctx, "c1", "h1", "shop", 10))
@@ -114,7 +139,7 @@ func TestTransferMovesMoneyOncePerRequestID(t *testing.T) {
 	f := startFixture(t)
 	original := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 100))
 	// The original emptied the account.
-	if repeated := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 100)); repeated != (Receipt{original.CommitTimestamp, true}) {
+	if repeated := f.requireCommit(f.Transfer(f.ctx, "t1", "alice", "bob", 100)); repeated != (Receipt{original.CommitTimestamp, true, 0, true}) {
 		t.Errorf("receipt=%+v, expected a duplicate of %+v", repeated, original)
 	}
 	f.expectError(ErrRequestIDReused)(f.Transfer(f.ctx, "t1", "alice", "shop", 100))
@@ -170,7 +195,7 @@ func TestAmbiguousCommitIsRepeatedWithoutMovingMoneyTwice(t *testing.T) {
 		}
 		return result, err
 	}))
-	if receipt != (Receipt{lost.CommitTimestamp, true}) {
+	if receipt != (Receipt{CommitTimestamp: lost.CommitTimestamp, IsDuplicate: true}) {
 		t.Errorf("receipt=%+v, expected a duplicate of %+v", receipt, lost)
 	}
 	f.requireBalances(map[string]int64{"alice": 70, "bob": 30}, 0)
@@ -178,8 +203,8 @@ func TestAmbiguousCommitIsRepeatedWithoutMovingMoneyTwice(t *testing.T) {
 
 func TestHoldIsCapturedOrReleasedOnce(t *testing.T) {
 	f := startFixture(t)
-	f.requireCommit(f.PlaceHold(f.ctx, "h1", "alice", 60))
-	f.requireCommit(f.PlaceHold(f.ctx, "h2", "alice", 30))
+	f.requireCommit(f.PlaceHold(f.ctx, "h1", "alice", 60, time.Hour))
+	f.requireCommit(f.PlaceHold(f.ctx, "h2", "alice", 30, time.Hour))
 	f.expectError(ErrInsufficientFunds)(f.Transfer(f.ctx, "t1", "alice", "bob", 11))
 	f.expectError(ErrInvalidRequest)(f.CaptureHold(f.ctx, "c0", "h1", "shop", 61))
 	f.expectError(ErrUnknownAccount)(f.CaptureHold(f.ctx, "c0", "h1", "nobody", 1))
@@ -199,22 +224,28 @@ func TestHoldIsCapturedOrReleasedOnce(t *testing.T) {
 	}
 	captures.Wait()
 	released := f.requireCommit(f.CaptureHold(f.ctx, "release", "h2", "shop", 0))
-	if repeated := f.requireCommit(f.CaptureHold(f.ctx, "release", "h2", "shop", 0)); capturedCount.Load() != 1 || repeated != (Receipt{released.CommitTimestamp, true}) {
+	if repeated := f.requireCommit(f.CaptureHold(f.ctx, "release", "h2", "shop", 0)); capturedCount.Load() != 1 || repeated != (Receipt{CommitTimestamp: released.CommitTimestamp, IsDuplicate: true}) {
 		t.Errorf("captured_count=%d receipt=%+v, expected one capture and a duplicate of %+v", capturedCount.Load(), repeated, released)
 	}
 	f.requireBalances(map[string]int64{"alice": 55, "shop": 45}, 0)
 }
 
-func TestLargestPayrollPaysEveryoneOrNobody(t *testing.T) {
-	f := startFixture(t)
+// openPayees opens count accounts, and returns a payroll that pays 2 to each.
+func (f *fixture) openPayees(count int) map[string]int64 {
 	amounts := map[string]int64{}
 	var openings []client.Operation
-	for index := range maxPayeeCount {
+	for index := range count {
 		amounts[fmt.Sprint("employee-", index)] = 2
 		openings = append(openings, client.Put(fmt.Append(nil, balancePrefix, "employee-", index), []byte("0")))
 	}
 	_, err := f.DB.CommitBatch(f.ctx, openings...)
 	f.requireNoError(err)
+	return amounts
+}
+
+func TestLargestPayrollPaysEveryoneOrNobody(t *testing.T) {
+	f := startFixture(t)
+	amounts := f.openPayees(maxPayeeCount)
 	f.expectError(ErrInsufficientFunds)(f.RunPayroll(f.ctx, "p1", "alice", amounts))
 	f.requireBalances(map[string]int64{"alice": 100, "employee-0": 0}, 0)
 
@@ -282,7 +313,7 @@ func TestSecondRunOfTheExampleMovesNoMoney(t *testing.T) {
 	if err := errors.Join(runExample(config, &first), runExample(config, &second)); err != nil {
 		t.Fatal(err)
 	}
-	if !strings.Contains(first.String(), "capture-1    +150   1850") || second.String() != strings.ReplaceAll(first.String(), "duplicate=false", "duplicate=true") {
+	if !strings.Contains(first.String(), "expired:hold-2   +500   1850") || second.String() != strings.ReplaceAll(first.String(), "duplicate=false", "duplicate=true") {
 		t.Errorf("the first run printed\n%s\nand the second\n%s", &first, &second)
 	}
 }

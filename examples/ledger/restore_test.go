@@ -3,6 +3,7 @@ package main
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
@@ -22,35 +23,25 @@ func (f *fixture) connectForBulk(endpoints []string) *bulk.Cluster {
 
 func TestRestoredLedgerHasTheSameStatement(t *testing.T) {
 	f, directory := startFixture(t), t.TempDir()
-	// Both request IDs sort before that of the deposit.
 	f.requireCommit(f.Transfer(f.ctx, "b", "alice", "bob", 30))
-	f.requireCommit(f.PlaceHold(f.ctx, "a", "alice", 50))
-	expected, err := f.GetStatement(f.ctx, "alice")
+	f.requireNoError(f.updateStatements(f.ctx))
+	// The backup has no line for this hold, and the restored feed does not deliver it.
+	f.requireCommit(f.PlaceHold(f.ctx, "a", "alice", 50, time.Hour))
+	_, err := backup.Create(f.ctx, f.connectForBulk(f.cluster.Endpoints), objectstore.Directory(directory), backup.CreateOptions{})
 	f.requireNoError(err)
-	_, err = backup.Create(f.ctx, f.connectForBulk(f.cluster.Endpoints), objectstore.Directory(directory), backup.CreateOptions{})
+	f.requireNoError(f.updateStatements(f.ctx))
+	expected, err := f.GetStatement(f.ctx, "alice", 0)
 	f.requireNoError(err)
 	saved, err := backup.Verify(f.ctx, objectstore.Directory(directory), 1, nil)
 	f.requireNoError(err)
 	target := f.connectForBulk(startCluster(t).Endpoints)
 	f.requireNoError(saved.Restore(f.ctx, target))
 	f.DB = target.DB
-	if actual, err := f.GetStatement(f.ctx, "alice"); err != nil || !slices.Equal(actual.Entries, expected.Entries) {
+	f.requireNoError(f.updateStatements(f.ctx))
+	if actual, err := f.GetStatement(f.ctx, "alice", 0); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("statement=%+v error=%v, expected %+v", actual, err, expected)
 	}
 	// A capture validates its read of the restored hold.
 	f.requireCommit(f.CaptureHold(f.ctx, "c", "a", "shop", 40))
 	f.requireBalances(map[string]int64{"alice": 30, "bob": 30, "shop": 40}, 0)
-}
-
-func TestStatementMergesEntriesWithoutAnOrder(t *testing.T) {
-	f := startFixture(t)
-	f.requireCommit(f.Transfer(f.ctx, "a", "alice", "bob", 30))
-	// One commit gives both entries the same timestamp, as a version 1 backup does.
-	_, err := f.DB.CommitBatch(f.ctx, client.Put([]byte(entryPrefix+"alice/a"), []byte("-30")), client.Put([]byte(entryPrefix+"alice/deposit"), []byte("100")))
-	f.requireNoError(err)
-	f.requireCommit(f.Transfer(f.ctx, "b", "alice", "bob", 5))
-	statement, err := f.GetStatement(f.ctx, "alice")
-	if err != nil || len(statement.Entries) != 2 || statement.Entries[0].Balance != 70 || statement.Entries[1].Balance != 65 {
-		t.Errorf("statement=%+v error=%v, expected the balances 70 and 65", statement, err)
-	}
 }

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -14,74 +12,6 @@ import (
 
 // ErrUnbalanced is the result of an audit that finds money created or lost.
 var ErrUnbalanced = errors.New("the ledger does not balance")
-
-// Statement is the history of one account up to one timestamp.
-type Statement struct {
-	Entries []Entry
-	Balance int64
-}
-
-// Entry is one change of a balance.
-type Entry struct {
-	RequestID       string
-	CommitTimestamp client.Timestamp
-	Amount          int64
-	// Balance is the balance after the entry.
-	Balance int64
-}
-
-// GetStatement reads the balance and the entries from one snapshot, so they agree
-// while other requests commit.
-func (l *Ledger) GetStatement(ctx context.Context, account string) (statement Statement, err error) {
-	if err := validateIDs(account); err != nil {
-		return statement, err
-	}
-	balanceKey, prefix := balancePrefix+account, entryPrefix+account+"/"
-	entrySpan := client.MakePrefixSpan([]byte(prefix))
-	snapshot, err := l.DB.OpenSnapshot(ctx, []client.Span{{Start: []byte(balanceKey), End: []byte(balanceKey + "\x00")}, entrySpan})
-	if err != nil {
-		return statement, err
-	}
-	row, err := snapshot.Get(ctx, []byte(balanceKey))
-	if err != nil {
-		return statement, err
-	}
-	if !row.Exists {
-		return statement, fmt.Errorf("%w: account=%q", ErrUnknownAccount, account)
-	}
-	if statement.Balance, err = parseAmount(row); err != nil {
-		return statement, err
-	}
-	err = scanAmounts(ctx, snapshot, prefix, parseAmount, func(requestID string, amount int64, commitTimestamp client.Timestamp) {
-		statement.Entries = append(statement.Entries, Entry{RequestID: requestID, CommitTimestamp: commitTimestamp, Amount: amount})
-	})
-	// Commit timestamps are the serial order, so these running balances really existed.
-	slices.SortFunc(statement.Entries, func(left, right Entry) int { return cmp.Compare(left.CommitTimestamp, right.CommitTimestamp) })
-	statement.Entries = mergeUnorderedEntries(statement.Entries)
-	var balance int64
-	for index := range statement.Entries {
-		balance += statement.Entries[index].Amount
-		statement.Entries[index].Balance = balance
-	}
-	return statement, err
-}
-
-// mergeUnorderedEntries replaces the entries through the last two with equal timestamps
-// by their sum. Two requests never share a timestamp, so those were copied without
-// theirs, as by a version 1 backup, and the balances between them are unknown.
-func mergeUnorderedEntries(entries []Entry) []Entry {
-	for last := len(entries) - 1; last > 0; last-- {
-		if entries[last].CommitTimestamp != entries[last-1].CommitTimestamp {
-			continue
-		}
-		entries[last].RequestID = "(opening)"
-		for _, entry := range entries[:last] {
-			entries[last].Amount += entry.Amount
-		}
-		return entries[last:]
-	}
-	return entries
-}
 
 // Audit summarizes a ledger that balances.
 type Audit struct {
