@@ -54,7 +54,7 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.StringVar(&config.TLSDirectory, tlsDirectoryFlag, "", "`directory` with the node's ca.crt, tls.crt and tls.key; every connection then needs a certificate")
 	flags.BoolVar(&config.HTTPTLS, "http-tls", false, "require TLS and a client certificate on --http-listen too; without it, a node with TLS serves only /metrics, /healthz and /readyz there")
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit addresses other than loopback without TLS or authentication")
-	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 2 usable cores, from 2 to 4)")
+	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 2 usable cores, at most 4)")
 	flags.IntSliceVar(&config.LoopCores, "loop-cores", nil, "a dedicated core for each event loop, separated by commas; sets --shards (Linux)")
 	flags.BoolVar(&sharesCores, "share-cores", false, "do not select dedicated cores for the event loops; for a machine with other work")
 	flags.DurationVar(&config.SpinTime, "spin-time", 0, "how long an event loop polls after an event before it sleeps (default: 1ms, only while busy on a dedicated core)")

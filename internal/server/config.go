@@ -56,7 +56,7 @@ type Config struct {
 	// ZoneDelay and ZoneJitter are added to every frame to another zone.
 	ZoneDelay, ZoneJitter time.Duration
 	EnableFaultInjection  bool
-	// ShardCount is the number of event loops. Zero is one per 2 usable cores, from 2 to 4, or 1 with a single core.
+	// ShardCount is the number of event loops. Zero is one per 2 usable cores, at most 4.
 	ShardCount int
 	// BatchInterval replaces the time between a busy coordinator's batches, which zero derives
 	// from the load and the fan-out. Set it for a network whose packets cost unusually

@@ -32,7 +32,6 @@ func (o Options) listNodeArguments(node Node) []string {
 			joinAddresses = append(joinAddresses, members[index].Address)
 		}
 	}
-	cores, _ := listUsableCores()
 	return append([]string{
 		"node", "start",
 		"--tls-directory=" + node.tlsDirectory,
@@ -41,7 +40,7 @@ func (o Options) listNodeArguments(node Node) []string {
 		"--http-listen=" + node.HTTPAddress,
 		"--zone=" + node.Zone,
 		"--join=" + strings.Join(joinAddresses, ","),
-	}, slices.Concat(o.listCoreArguments(node, cores, usableCoreCount), o.listSharedArguments())...)
+	}, slices.Concat(o.planCores().listArguments(node), o.listSharedArguments())...)
 }
 
 // listNodeEnvironment returns the environment of a node. Unless GOMAXPROCS is

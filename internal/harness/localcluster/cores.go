@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,8 +13,6 @@ import (
 const (
 	// maxDedicatedPercent leaves cores for flushes, garbage collection and clients.
 	maxDedicatedPercent = 60
-	// With fewer cores per node, a second event loop would only add frames.
-	minCoresPerShardedNode = 2
 )
 
 // The cores are read before any restriction of this process.
@@ -41,29 +38,12 @@ func (o Options) planCores() corePlan {
 // divideCores ignores added nodes, because the running nodes keep the cores of the first plan.
 func (o Options) divideCores(cores []int, usableCoreCount int) corePlan {
 	shardCount := runtimeconfig.GetDefaultShardCount(countNodeProcessors(usableCoreCount, o.countInitialMembers()))
-	if usableCoreCount < minCoresPerShardedNode*o.countInitialMembers() {
-		shardCount = 1
-	}
 	loopCount := o.countInitialMembers() * shardCount
-	if o.ShareCores || 100*loopCount > maxDedicatedPercent*min(len(cores), usableCoreCount) || o.hasNodeFlag("--shards") {
+	if o.ShareCores || 100*loopCount > maxDedicatedPercent*min(len(cores), usableCoreCount) ||
+		slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--shards") }) {
 		return corePlan{}
 	}
 	return corePlan{shardCount: shardCount, loopCores: cores[:loopCount], sharedCores: cores[loopCount:]}
-}
-
-func (o Options) hasNodeFlag(name string) bool {
-	return slices.ContainsFunc(o.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, name) })
-}
-
-// listCoreArguments returns the `node start` flags that select the event loops of a node.
-func (o Options) listCoreArguments(node Node, cores []int, usableCoreCount int) []string {
-	arguments := o.divideCores(cores, usableCoreCount).listArguments(node)
-	// The node's default would count the processor that countNodeProcessors adds as a core.
-	isChosenByUser := o.hasNodeFlag("--shards") || o.hasNodeFlag("--loop-cores") || os.Getenv("GOMAXPROCS") != ""
-	if len(arguments) == 0 && !isChosenByUser && usableCoreCount < minCoresPerShardedNode*o.NodeCount {
-		return []string{"--shards=1"}
-	}
-	return arguments
 }
 
 // hasDedicatedCores is false for a node that joined later.

@@ -26,21 +26,3 @@ func TestAddedNodeGetsNoCoreOfARunningNode(t *testing.T) {
 		}
 	}
 }
-
-func TestNodeWithFewerThanTwoCoresGetsOneLoop(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "")
-	cores := []int{0, 1, 2, 3, 4, 5}
-	for _, test := range []struct {
-		options  Options
-		expected []string
-	}{
-		{Options{NodeCount: 3}, nil},
-		{Options{NodeCount: 6}, []string{"--shards=1"}},
-		{Options{NodeCount: 6, NodeFlags: []string{"--shards=3"}}, nil},
-		{Options{NodeCount: 6, NodeFlags: []string{"--loop-cores=1,2"}}, nil},
-	} {
-		if actual := test.options.listCoreArguments(Node{Number: 1}, cores, len(cores)); !slices.Equal(actual, test.expected) {
-			t.Errorf("options=%+v: arguments=%q, expected %q", test.options, actual, test.expected)
-		}
-	}
-}

@@ -17,8 +17,6 @@ const (
 	// coresPerShard leaves cores for gRPC, garbage collection, flushes and compactions.
 	coresPerShard        = 2
 	maxDefaultShardCount = 4
-	// minDefaultShardCount applies from two cores, because that other work would leave half of the second idle.
-	minDefaultShardCount = 2
 	// minDedicatingCoreCount is the size of the smallest machine on which loops get cores of their own.
 	minDedicatingCoreCount = 4
 	// minQuotaCoreCount is the Go runtime's lower bound for a GOMAXPROCS that follows a quota.
@@ -34,7 +32,7 @@ func GetUsableCoreCount() int { return usableCoreCount }
 
 // GetDefaultShardCount returns the number of event loops of a node with coreCount usable cores.
 func GetDefaultShardCount(coreCount int) int {
-	return min(max(coreCount/coresPerShard, min(coreCount, minDefaultShardCount)), maxDefaultShardCount)
+	return min(max(coreCount/coresPerShard, 1), maxDefaultShardCount)
 }
 
 func countUsableCores() int {
