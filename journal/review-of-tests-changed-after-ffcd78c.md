@@ -8,7 +8,7 @@ Verdicts come from reading, except where a run is named. The history checker los
 | Test | Finding | Change |
 |---|---|---|
 | `TestInspectionLeavesAnIsolatedBackend` | **Deleted with the behavior that it tested.** Relayed calls stayed on a backend that became isolated after its selection, so `inspect` reported `unavailable` | Restored for relayed calls, and it also requires the lock. It failed until `InspectTransaction` repeated through another backend |
-| `TestUploadOfAStepIsNotIdleTime` | A retry could pass it, and `TestOnlyASlowFramePostponesTheIdleTimeout`, which covered the first attempt, was deleted | It requires one attempt |
+| `TestUploadOfAStepIsNotIdleTime` | A retry could pass it, and `TestOnlyASlowFramePostponesTheIdleTimeout`, which covered the first attempt, was deleted | It requires one attempt. Its idle timeout is 3 s and its upload 5 s, instead of 1 s and 2.6 s, so that a short stall causes no retry |
 | The admin client's tests in virtual time | Their listeners had host names, which `StartTimeout` passed to the system's resolver. With `-count 3`, the second lookup ended the process: "send on synctest channel from outside bubble" | The listeners have loopback addresses |
 
 ## Weaker, and left so
@@ -78,3 +78,37 @@ Each package is now split among up to 32 processes, so **CI no longer runs a pac
 | Cluster time after a failover | A step of up to 50 ms | A step of up to 450 ms, and a lead of up to 2.5 s |
 
 Each `ExpectFailure` title has its row in the README, and the tests that `docs/guarantees.md` names exist.
+
+## From 2941d52 to fe55ad3
+
+| Test or promise | Change | Verdict |
+|---|---|---|
+| `TestExpiryServiceEnforcesItsLimits` | It also refuses a span deletion without a past timestamp | Stricter |
+| The example ledger's statements | Built from the change feed. The check recomputes each running balance | Stricter |
+| `TestRestoredLedgerHasTheSameStatement` | The backup lacks one line, which the restored ledger must rebuild | Stricter |
+| `TestStatementMergesEntriesWithoutAnOrder` | Deleted | **Weaker**, and no fault test. The example no longer supports statements from a version 1 backup, as its README says |
+| The cutoff of `delete-span` | A moment during the call, instead of its start | A weaker promise, for a command that is new since ffcd78c |
+
+## The protocol changes
+
+The review also read these changes for lost data and wrong answers. It wrote no new script, because no suspicion of either outlasted the reading. 200 new seeds from 26000000 passed at 0b188d0.
+
+| Change | Suspicion | What excludes it |
+|---|---|---|
+| Revocation of a duplicate | A recovery commits a revoked record, or learns of its lock | Only the response to its `Decide` counts, and that follows the revocation in the log. A `Query` closes the participant or waits |
+| | A write passes a revoked lock and reports a condition that a lost revocation makes wrong | A rejection carries a version only with a fence, which commits after the revocation. A decline blocks as a read does |
+| Fresh reads | A report of one group confirms a result of another | A moved read ends its call, and the report with it |
+| | A result or bound lacks its witness | Each result with values comes from one constructor. Scans and clock reads keep the lease query |
+| Refused connections | An answer relies on the rest of a promise | Frozen clocks had already required a confirmed term or a ceiling for each |
+| SIGTERM, the blocking limit | | They only start lease transfers, and aborts of open transactions |
+| Expiry and `delete-span` | A row is rewritten between the search and its deletion | The new version is a lock, a delta or in the active buffer. Any flush repeats the search |
+| Runs of deleted keys | A preloaded scan omits the newest deletion | It replays the cursor's moves below the code that records it |
+| Tiers | A dropped deletion exposes a version in another tier | The filter looks it up in all other tiers, and concurrent merges have disjoint keys |
+| The saved key filter | A crash or a rewritten key log hides keys | The file has all hashes below its sequence, whose numbers are never reused |
+| Backup parts | A paused writer deletes its successor's files | Files are deleted only after the part is recorded, by that record |
+| Restore parts | An abandoned restore leaves finished parts for the next one | Closing the cluster resets them |
+
+One finding remained: the log's retirement counted rounds from the start of the process, so each restart postponed the erasure of a deleted value. 2022a55 derives it from cluster time.
+A node that is down at that moment still waits for the next cycle, as `docs/expiry.md` says.
+
+Not read: the merge policy's rates, the paged table filters, the 128-bit arithmetic, and the change feed's merger.

@@ -66,15 +66,16 @@ func TestLargeCommitSucceedsOverASlowUplink(t *testing.T) {
 	}
 }
 
+// The upload takes over 5 s.
 func TestUploadOfAStepIsNotIdleTime(t *testing.T) {
 	ctx := newTimeoutContext(t, conditionTimeout)
 	address, _ := startSlowUplink(t, sharedCluster.Endpoints[0])
-	db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, IdleTimeout: time.Second, TransactionTimeout: conditionTimeout})
+	db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, IdleTimeout: 3 * time.Second, TransactionTimeout: conditionTimeout})
 	requireNoError(t, err)
 	defer db.Close()
 	key := newKeyFactory()("a")
 	result, err := db.RunTransaction(ctx, func(txn *client.Transaction) error {
-		return errors.Join(getError(txn.Get(ctx, key)), txn.Put(ctx, key, make([]byte, 512<<10)))
+		return errors.Join(getError(txn.Get(ctx, key)), txn.Put(ctx, key, make([]byte, parakvv1.MaxValueBytes)))
 	})
 	requireNoError(t, err)
 	if result.AttemptCount != 1 {
