@@ -141,7 +141,7 @@ func (c *Cluster) GetEventCounts() map[string]uint64 { return c.metrics.GetEvent
 // GetTraceHash returns a hash of every frame and response so far, with its time.
 func (c *Cluster) GetTraceHash() uint64 { return c.tracer.hash }
 
-// Close releases the stores and coroutines.
+// Close releases the stores, the coroutines and the memory. The cluster and its hosts are unusable afterwards.
 func (c *Cluster) Close() {
 	for _, host := range c.Hosts {
 		if host.process != nil {
@@ -152,6 +152,11 @@ func (c *Cluster) Close() {
 	for _, t := range c.tasks {
 		t.cancel()
 	}
+	// Package testing keeps the cleanup functions of every parallel test until the last one has ended.
+	for _, host := range c.Hosts {
+		*host = Host{}
+	}
+	*c = Cluster{}
 }
 
 // MaxSchedulingStall is the longest time that a runnable goroutine waits for a core.
