@@ -42,7 +42,7 @@ func (l *Load) runStatement(ctx context.Context, r request) {
 	}
 }
 
-// readStatement sends the requests of GetStatement in examples/ledger.
+// readStatement reads a balance and the entries of its account in one snapshot.
 func (l *ledger) readStatement(ctx context.Context, db *client.DB, result *statement) error {
 	balanceKey, entrySpan := l.makeKey(makeBalanceID(result.owner)), client.MakePrefixSpan(l.appendEntryPrefix(nil, result.owner))
 	snapshot, err := db.OpenSnapshot(ctx, []client.Span{client.MakePrefixSpan(balanceKey), entrySpan})
