@@ -48,3 +48,22 @@ The controller by itself, without the other changes, took 15 nodes on 4 cores at
   closed loop, so the limit again grows with the square of the peers.
 
 **Not measured:** separate machines. The old rules for saturation were tuned there, and the controller reaches the same 32 ms only if frames or rounds show that queueing.
+
+## Runs of 3 minutes
+
+The figures of the main job came from runs of at most 14 s, too short for steady merges. These runs compare whole commits, not the controller alone.
+
+`parakv bench --local --nodes 9 --rate 50000 --duration 180s --json`, on disk, after one unrecorded run of 20 s. No transfer or read failed, and no check found a violation.
+The vCPU wait is the total time that the machine's 32 cores waited for the host in a run of about 210 s, so the host was quiet.
+
+| Run | Commit | R, ms | p50, ms | p99, ms | p99.9, ms | Maximum, ms | Fresh read p50, ms | CPU per transfer, µs | vCPU wait, s |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | ffcd78c | 2.6 | 5.1 | 25.5 | 42 | 89 | 5.7 | 424 | 7.83 |
+| 2 | 74656921 | 2.5 | 5.0 | **41.2** | 91 | 183 | 3.5 | 415 | 1.64 |
+| 3 | ffcd78c | 2.5 | 5.0 | 42.4 | 69 | 176 | 5.7 | 414 | 1.18 |
+| 4 | 74656921 | 2.5 | 5.1 | **36.2** | 67 | 101 | 3.6 | 412 | 1.50 |
+| 5 | ffcd78c | 2.5 | 5.0 | 42.1 | 87 | 249 | 5.7 | 415 | 1.29 |
+| 6 | 74656921 | 2.6 | 5.2 | **44.9** | 113 | 203 | 3.6 | 412 | 1.65 |
+
+The quiet run of 14 s had a p99 of 8.9 ms, a quarter to a fifth of these. The median p99 is 41.2 ms against 42.1 for ffcd78c, inside its range, and the best run is of ffcd78c.
+The median p99.9 is worse, 91 against 69 ms, with overlapping ranges. Only the fresh read gained. The cause of the tail was not measured: merges, garbage collection and the shared disk's throttling are candidates.
