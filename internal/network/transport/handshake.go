@@ -18,7 +18,7 @@ const Magic = "PKV1"
 
 // ProtocolVersion must be equal on both ends of a peer connection. It covers only the handshake and the
 // headers of frames and envelopes, and a change needs a stop of the whole cluster. Messages change by cluster version.
-const ProtocolVersion = 7
+const ProtocolVersion = 8
 
 const (
 	handshakeTimeout = 3 * time.Second

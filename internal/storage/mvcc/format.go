@@ -19,10 +19,10 @@ import (
 // formatVersion numbers all encodings in a data directory, also those of the checkpoints and
 // the log. Version 3 added the upper tier, version 4 the log entries of version 2, version 5
 // those of version 3, the format marker and the tables' checksum lists, version 6 the nonces that depend on
-// the incarnation, the command RaiseAdds and the directories of version 3, and version 7 the formats of cluster
-// version 1. Each later cluster version has the next number, which only MarkClusterVersion writes. A store of an earlier version is valid as it is.
+// the incarnation, the command RaiseAdds and the directories of version 3, version 7 the change feed and expiry rules, and
+// version 8 the formats of cluster version 1. Each later cluster version has the next number, which only MarkClusterVersion writes. A store of an earlier version is valid as it is.
 const (
-	formatVersion    = 7
+	formatVersion    = 8
 	minFormatVersion = 2
 )
 
