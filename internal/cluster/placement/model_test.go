@@ -163,7 +163,7 @@ func (m *model) applyChanges() {
 	m.Helper()
 	d := m.directory
 	m.requireNoError(codec.Decode(codec.Append(nil, d), &directory.Directory{}))
-	groupBytes, receiveCounts := map[kv.GroupID]float64{}, map[kv.NodeID]int{}
+	groupBytes, receiveCounts := map[kv.GroupID]float64{}, map[kv.NodeID]float64{}
 	for _, statistics := range m.measureRanges() {
 		groupBytes[statistics.Group] += float64(statistics.Bytes)
 	}
@@ -173,9 +173,11 @@ func (m *model) applyChanges() {
 			zones[d.FindNode(id.Node()).Zone] = true
 			if voters := m.voters[group.ID]; voters != nil && !slices.Contains(voters, id) {
 				newCount, m.copiedBytes = newCount+1, m.copiedBytes+groupBytes[group.ID]
-				if receiveCounts[id.Node()]++; receiveCounts[id.Node()] > max(1, m.maxReceiveCount) && d.Settings.FixedGroupCount == 0 {
-					m.Fatalf("node %d receives %d copies at once, expected at most %d", id.Node(), receiveCounts[id.Node()], max(1, m.maxReceiveCount))
+				if receiveCounts[id.Node()] >= float64(max(1, m.maxReceiveCount)) && d.Settings.FixedGroupCount == 0 {
+					m.Fatalf("node %d starts a copy beside copy_count=%.2f, expected fewer than %d", id.Node(), receiveCounts[id.Node()], max(1, m.maxReceiveCount))
 				}
+				// A copy below 16 MiB counts as a fraction, and at least as an eighth.
+				receiveCounts[id.Node()] += min(max(groupBytes[group.ID]/(16<<20), 0.125), 1)
 			}
 		}
 		if !group.IsRemoved() && (len(zones) != directory.ReplicaCount || newCount > 1) {

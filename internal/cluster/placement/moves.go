@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -12,7 +13,20 @@ const (
 	// groupsPerCopy groups per node, since more groups are smaller.
 	groupsPerCopy   = 8
 	maxCopiesAtOnce = 64
+	// A copy that the rate limit passes in less than fullCopyTime counts as that fraction of a copy, and at
+	// least as minCopyWeight. Its duration is that of the membership changes, which overlap at no cost.
+	fullCopyTime  = 500 * time.Millisecond
+	minCopyWeight = 1.0 / 8
 )
+
+// getCopyWeight returns the part of a node's copy limit that a copy of the group takes.
+func (s *LoadReport) getCopyWeight(id kv.GroupID) float64 {
+	if !s.isMeasured(id) {
+		return 1
+	}
+	fullCopyBytes := float64(s.Directory.Settings.CopyBytesPerSecond) * fullCopyTime.Seconds()
+	return min(max(float64(s.groups[id].Bytes)/fullCopyBytes, minCopyWeight), 1)
+}
 
 // evacuateGroups finds a destination for each group on a former member that
 // assignGroups left out: the system group, or all while balancing is paused.
@@ -44,17 +58,16 @@ func (r *round) moveReplicas() {
 	if !r.IsBusy() {
 		return
 	}
-	sendCounts, receiveCounts := map[kv.NodeID]int{}, map[kv.NodeID]int{}
+	sendCounts, receiveCounts := map[kv.NodeID]float64{}, map[kv.NodeID]float64{}
 	for _, group := range r.Directory.Groups {
 		for _, id := range group.Replicas {
 			if report := r.groups[group.ID]; report != nil && !slices.Contains(report.Voters, id) && r.isAvailable(id.Node()) {
-				sendCounts[group.Replicas[0].Node()]++
-				receiveCounts[id.Node()]++
+				sendCounts[group.Replicas[0].Node()] += r.getCopyWeight(group.ID)
+				receiveCounts[id.Node()] += r.getCopyWeight(group.ID)
 			}
 		}
 	}
-	copyLimit := min(1+r.Directory.CountDataGroups()/len(r.Planner.members)/groupsPerCopy, maxCopiesAtOnce)
-	copyLimit = r.scaleCopyLimit(copyLimit)
+	copyLimit := float64(r.scaleCopyLimit(min(1+r.Directory.CountDataGroups()/len(r.Planner.members)/groupsPerCopy, maxCopiesAtOnce)))
 	for index := range r.Directory.Groups {
 		group := &r.next.Groups[index]
 		_, isMoving := r.destinations[group.ID]
@@ -84,8 +97,8 @@ func (r *round) moveReplicas() {
 			if !r.isAvailable(receiver) || r.isDiskFull(receiver) || receiveCounts[receiver] >= copyLimit || sendCounts[current.leaseholder] >= copyLimit {
 				continue
 			}
-			sendCounts[current.leaseholder]++
-			receiveCounts[receiver]++
+			sendCounts[current.leaseholder] += r.getCopyWeight(group.ID)
+			receiveCounts[receiver] += r.getCopyWeight(group.ID)
 			r.listSite(group.ID, replaceNode(current, destination, zone))
 			break
 		}

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -95,5 +96,20 @@ func TestDecommissionBypassesASilentReceiver(t *testing.T) {
 		m.requireNoError(m.setNodeState(1, directory.NodeDecommissioning))
 		m.runUntilConverged()
 		m.requireReplicaCount(1, 0)
+	}
+}
+
+// Each temporary group takes up to three copies, and all of them start at one leaseholder.
+func TestSmallRangesOfOneGroupSpreadWithinSeconds(t *testing.T) {
+	m := newModel(t, 3, 128, 1)
+	m.keyBytes, m.keyLoads = slices.Repeat([]float64{16}, modelKeyCount), make([]float64, modelKeyCount)
+	m.directory.Settings.FixedGroupCount = 0
+	m.addNodes("abcbc")
+	m.runBusyRounds(25 * time.Second)
+	m.requireEven("leased_ranges", "abc", getLeasedRanges, 0.15)
+	changeCount := m.changeCount
+	m.runUntilConverged()
+	if m.changeCount != changeCount {
+		t.Errorf("change_count=%d after time=25s, expected 0", m.changeCount-changeCount)
 	}
 }

@@ -193,12 +193,18 @@ func (f *snapshotFetch) isSenderLost() bool {
 	return context.Liveness.IsSuspected(f.request.To.Node()) && (f.rows == nil || !isWithinGracePeriod(f.startedAt, f.respondedAt, context.Now))
 }
 
+// isSourceRemoved reports whether the source of rows has left the group and has missed a probe.
+// Its node is not suspected, but a destroyed replica responds to nothing.
+func (f *snapshotFetch) isSourceRemoved() bool {
+	return f.rows != nil && f.replica.context.Now-f.respondedAt > 2*streamProbeInterval && !slices.Contains(f.replica.listAllVoters(), f.request.To)
+}
+
 func (h *Host) tickFetches() {
 	now := h.context.Now
 	h.snapshots.fetches = slices.DeleteFunc(h.snapshots.fetches, func(f *snapshotFetch) bool { return f.isEnded })
 	for _, f := range h.snapshots.fetches {
 		switch {
-		case now-f.respondedAt >= fetchTimeout || f.isSenderLost():
+		case now-f.respondedAt >= fetchTimeout || f.isSenderLost() || f.isSourceRemoved():
 			f.endStream(false)
 		case f.isThrottled && now-f.requestedAt >= fetchTimeout && f.replica.lacksSpaceForRows() && f.replica.getStoragePressure(f.replica.id).IsDiskFull():
 			f.endStream(false) // The stream keeps the source from removing tables.
