@@ -78,7 +78,7 @@ func (o Operation) CreateIfAbsent() Operation {
 }
 
 // WithOriginalTimestamp is for `parakv restore`, and needs Config.RestoreID. It
-// returns a PutIfAbsent whose row has timestamp as its Row.CommitTimestamp.
+// returns a Put or PutIfAbsent whose row has timestamp as its Row.CommitTimestamp.
 func (o Operation) WithOriginalTimestamp(timestamp Timestamp) Operation {
 	o.originalTimestamp = timestamp
 	return o

@@ -91,14 +91,29 @@ func (n *Node) changeRestoreState(observedVersion, restoreID uint64, isClosed bo
 		if !isClosed && current.Maintenance.RestoreID == 0 {
 			return next, nil
 		}
-		limit := hlc.MakeTimestamp(uint64(n.environment.ReadWallClock().Add(maxRestoreClockLead).UnixMicro()), 0)
-		if minClusterTime > max(limit, n.clock.Peek()) {
-			return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
-				"min_cluster_time=%d exceeds %d, which is 10 years ahead of the wall clock of node %d", minClusterTime, limit, n.id)
-		}
-		n.clock.Observe(minClusterTime)
-		return next, nil
+		return next, n.advanceClockForRestore(minClusterTime)
 	}, haveSameRestoreState, done)
+}
+
+// AdvanceRestore implements Bulk.AdvanceRestore. Like SetRestore, it advances the clock first.
+func (n *Node) AdvanceRestore(request *parakvv1.AdvanceRestoreRequest, done func(*parakvv1.Error)) {
+	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
+		next, failure := current.AdvanceRestore(request.RestoreId, request.SnapshotRestoreId, hlc.Timestamp(request.RestoredThrough))
+		if failure != nil {
+			return nil, failure
+		}
+		return next, n.advanceClockForRestore(hlc.Timestamp(max(request.MinClusterTime, request.RestoredThrough)))
+	}, haveSameRestoreState, done)
+}
+
+func (n *Node) advanceClockForRestore(minClusterTime hlc.Timestamp) *parakvv1.Error {
+	limit := hlc.MakeTimestamp(uint64(n.environment.ReadWallClock().Add(maxRestoreClockLead).UnixMicro()), 0)
+	if minClusterTime > max(limit, n.clock.Peek()) {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+			"min_cluster_time=%d exceeds %d, which is 10 years ahead of the wall clock of node %d", minClusterTime, limit, n.id)
+	}
+	n.clock.Observe(minClusterTime)
+	return nil
 }
 
 // hasMissedRestoreChange reports whether the sender of header knows of the start or end of a restore, and this node does not.
@@ -189,5 +204,5 @@ func newRestoreError(clusterRestoreID, requestRestoreID uint64) *parakvv1.Error 
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the cluster is not closed for restore_id=%016x", requestRestoreID)
 	}
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-		"the cluster is closed until `parakv restore` has finished with backup_id=%016x", clusterRestoreID)
+		"the cluster is closed until `parakv restore` has finished with backup_id=%016x, or `parakv promote` has opened it", clusterRestoreID)
 }

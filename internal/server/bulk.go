@@ -64,7 +64,7 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 	current := d.node.GetDirectory()
 	response := &parakvv1.GetRestoreResponse{EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version}
 	if !current.IsRestoreProvisional() {
-		response.RestoreId = current.Maintenance.RestoreID
+		response.RestoreId, response.RestoredThrough = current.Maintenance.RestoreID, uint64(current.Maintenance.RestoredThrough)
 	}
 	return response, nil
 }
@@ -104,6 +104,10 @@ func (s *bulkService) RecordRestoreParts(ctx context.Context, request *parakvv1.
 		return nil, err
 	}
 	return response, nil
+}
+
+func (s *bulkService) AdvanceRestore(ctx context.Context, request *parakvv1.AdvanceRestoreRequest) (*parakvv1.AdvanceRestoreResponse, error) {
+	return &parakvv1.AdvanceRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) { d.node.AdvanceRestore(request, done) })
 }
 
 // requireClosedOrEmpty repeats the check of `parakv restore`, because clients may have begun to use

@@ -324,8 +324,10 @@ type GetRestoreResponse struct {
 	// The last restore that was finished or abandoned, or zero.
 	EndedRestoreId   uint64 `protobuf:"fixed64,2,opt,name=ended_restore_id,json=endedRestoreId,proto3" json:"ended_restore_id,omitempty"`
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest AdvanceRestoreRequest.restored_through of restore_id, or of ended_restore_id in an open cluster.
+	RestoredThrough uint64 `protobuf:"varint,4,opt,name=restored_through,json=restoredThrough,proto3" json:"restored_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -375,6 +377,13 @@ func (x *GetRestoreResponse) GetEndedRestoreId() uint64 {
 func (x *GetRestoreResponse) GetDirectoryVersion() uint64 {
 	if x != nil {
 		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *GetRestoreResponse) GetRestoredThrough() uint64 {
+	if x != nil {
+		return x.RestoredThrough
 	}
 	return 0
 }
@@ -606,6 +615,114 @@ func (x *RecordRestorePartsResponse) GetFinishedPartMask() uint64 {
 	return 0
 }
 
+type AdvanceRestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster is closed for this ID after the call.
+	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The cluster must be closed for restore_id or for this ID, whose requests it then refuses.
+	SnapshotRestoreId uint64 `protobuf:"fixed64,2,opt,name=snapshot_restore_id,json=snapshotRestoreId,proto3" json:"snapshot_restore_id,omitempty"`
+	// Not zero. The cluster has the source cluster's commits through this timestamp.
+	RestoredThrough uint64 `protobuf:"varint,3,opt,name=restored_through,json=restoredThrough,proto3" json:"restored_through,omitempty"`
+	// The cluster time advances above this timestamp.
+	MinClusterTime uint64 `protobuf:"varint,4,opt,name=min_cluster_time,json=minClusterTime,proto3" json:"min_cluster_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AdvanceRestoreRequest) Reset() {
+	*x = AdvanceRestoreRequest{}
+	mi := &file_parakv_v1_bulk_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceRestoreRequest) ProtoMessage() {}
+
+func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_bulk_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AdvanceRestoreRequest) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *AdvanceRestoreRequest) GetSnapshotRestoreId() uint64 {
+	if x != nil {
+		return x.SnapshotRestoreId
+	}
+	return 0
+}
+
+func (x *AdvanceRestoreRequest) GetRestoredThrough() uint64 {
+	if x != nil {
+		return x.RestoredThrough
+	}
+	return 0
+}
+
+func (x *AdvanceRestoreRequest) GetMinClusterTime() uint64 {
+	if x != nil {
+		return x.MinClusterTime
+	}
+	return 0
+}
+
+type AdvanceRestoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceRestoreResponse) Reset() {
+	*x = AdvanceRestoreResponse{}
+	mi := &file_parakv_v1_bulk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceRestoreResponse) ProtoMessage() {}
+
+func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_bulk_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
+func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{12}
+}
+
 var File_parakv_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_bulk_proto_rawDesc = "" +
@@ -627,12 +744,13 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\x8a\x01\n" +
+	"\x11GetRestoreRequest\"\xb5\x01\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
 	"\x10ended_restore_id\x18\x02 \x01(\x06R\x0eendedRestoreId\x12+\n" +
-	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\"\xd1\x01\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12)\n" +
+	"\x10restored_through\x18\x04 \x01(\x04R\x0frestoredThrough\"\xd1\x01\n" +
 	"\x11SetRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x16\n" +
@@ -649,7 +767,14 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"part_count\x18\x02 \x01(\rR\tpartCount\x12,\n" +
 	"\x12finished_part_mask\x18\x03 \x01(\x06R\x10finishedPartMask\"J\n" +
 	"\x1aRecordRestorePartsResponse\x12,\n" +
-	"\x12finished_part_mask\x18\x01 \x01(\x06R\x10finishedPartMask2\x98\x03\n" +
+	"\x12finished_part_mask\x18\x01 \x01(\x06R\x10finishedPartMask\"\xbb\x01\n" +
+	"\x15AdvanceRestoreRequest\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12.\n" +
+	"\x13snapshot_restore_id\x18\x02 \x01(\x06R\x11snapshotRestoreId\x12)\n" +
+	"\x10restored_through\x18\x03 \x01(\x04R\x0frestoredThrough\x12(\n" +
+	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\"\x18\n" +
+	"\x16AdvanceRestoreResponse2\xef\x03\n" +
 	"\x04Bulk\x12I\n" +
 	"\n" +
 	"ListRanges\x12\x1c.parakv.v1.ListRangesRequest\x1a\x1d.parakv.v1.ListRangesResponse\x12L\n" +
@@ -658,7 +783,8 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"GetRestore\x12\x1c.parakv.v1.GetRestoreRequest\x1a\x1d.parakv.v1.GetRestoreResponse\x12I\n" +
 	"\n" +
 	"SetRestore\x12\x1c.parakv.v1.SetRestoreRequest\x1a\x1d.parakv.v1.SetRestoreResponse\x12a\n" +
-	"\x12RecordRestoreParts\x12$.parakv.v1.RecordRestorePartsRequest\x1a%.parakv.v1.RecordRestorePartsResponseB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
+	"\x12RecordRestoreParts\x12$.parakv.v1.RecordRestorePartsRequest\x1a%.parakv.v1.RecordRestorePartsResponse\x12U\n" +
+	"\x0eAdvanceRestore\x12 .parakv.v1.AdvanceRestoreRequest\x1a!.parakv.v1.AdvanceRestoreResponseB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"
 
 var (
 	file_parakv_v1_bulk_proto_rawDescOnce sync.Once
@@ -672,7 +798,7 @@ func file_parakv_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_bulk_proto_rawDescData
 }
 
-var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_parakv_v1_bulk_proto_goTypes = []any{
 	(*ListRangesRequest)(nil),          // 0: parakv.v1.ListRangesRequest
 	(*RangeStart)(nil),                 // 1: parakv.v1.RangeStart
@@ -685,6 +811,8 @@ var file_parakv_v1_bulk_proto_goTypes = []any{
 	(*SetRestoreResponse)(nil),         // 8: parakv.v1.SetRestoreResponse
 	(*RecordRestorePartsRequest)(nil),  // 9: parakv.v1.RecordRestorePartsRequest
 	(*RecordRestorePartsResponse)(nil), // 10: parakv.v1.RecordRestorePartsResponse
+	(*AdvanceRestoreRequest)(nil),      // 11: parakv.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),     // 12: parakv.v1.AdvanceRestoreResponse
 }
 var file_parakv_v1_bulk_proto_depIdxs = []int32{
 	1,  // 0: parakv.v1.ListRangesResponse.ranges:type_name -> parakv.v1.RangeStart
@@ -693,13 +821,15 @@ var file_parakv_v1_bulk_proto_depIdxs = []int32{
 	5,  // 3: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
 	7,  // 4: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
 	9,  // 5: parakv.v1.Bulk.RecordRestoreParts:input_type -> parakv.v1.RecordRestorePartsRequest
-	2,  // 6: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
-	4,  // 7: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
-	6,  // 8: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
-	8,  // 9: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
-	10, // 10: parakv.v1.Bulk.RecordRestoreParts:output_type -> parakv.v1.RecordRestorePartsResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
+	11, // 6: parakv.v1.Bulk.AdvanceRestore:input_type -> parakv.v1.AdvanceRestoreRequest
+	2,  // 7: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
+	4,  // 8: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
+	6,  // 9: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
+	8,  // 10: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
+	10, // 11: parakv.v1.Bulk.RecordRestoreParts:output_type -> parakv.v1.RecordRestorePartsResponse
+	12, // 12: parakv.v1.Bulk.AdvanceRestore:output_type -> parakv.v1.AdvanceRestoreResponse
+	7,  // [7:13] is the sub-list for method output_type
+	1,  // [1:7] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -716,7 +846,7 @@ func file_parakv_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_bulk_proto_rawDesc), len(file_parakv_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

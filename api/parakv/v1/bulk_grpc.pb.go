@@ -24,6 +24,7 @@ const (
 	Bulk_GetRestore_FullMethodName         = "/parakv.v1.Bulk/GetRestore"
 	Bulk_SetRestore_FullMethodName         = "/parakv.v1.Bulk/SetRestore"
 	Bulk_RecordRestoreParts_FullMethodName = "/parakv.v1.Bulk/RecordRestoreParts"
+	Bulk_AdvanceRestore_FullMethodName     = "/parakv.v1.Bulk/AdvanceRestore"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -44,6 +45,8 @@ type BulkClient interface {
 	SetRestore(ctx context.Context, in *SetRestoreRequest, opts ...grpc.CallOption) (*SetRestoreResponse, error)
 	// RecordRestoreParts keeps the progress of a restore that several processes share.
 	RecordRestoreParts(ctx context.Context, in *RecordRestorePartsRequest, opts ...grpc.CallOption) (*RecordRestorePartsResponse, error)
+	// AdvanceRestore starts or records the replay of a continuous backup, which follows the restore of its snapshot.
+	AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequest, opts ...grpc.CallOption) (*AdvanceRestoreResponse, error)
 }
 
 type bulkClient struct {
@@ -104,6 +107,16 @@ func (c *bulkClient) RecordRestoreParts(ctx context.Context, in *RecordRestorePa
 	return out, nil
 }
 
+func (c *bulkClient) AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequest, opts ...grpc.CallOption) (*AdvanceRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdvanceRestoreResponse)
+	err := c.cc.Invoke(ctx, Bulk_AdvanceRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -122,6 +135,8 @@ type BulkServer interface {
 	SetRestore(context.Context, *SetRestoreRequest) (*SetRestoreResponse, error)
 	// RecordRestoreParts keeps the progress of a restore that several processes share.
 	RecordRestoreParts(context.Context, *RecordRestorePartsRequest) (*RecordRestorePartsResponse, error)
+	// AdvanceRestore starts or records the replay of a continuous backup, which follows the restore of its snapshot.
+	AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -146,6 +161,9 @@ func (UnimplementedBulkServer) SetRestore(context.Context, *SetRestoreRequest) (
 }
 func (UnimplementedBulkServer) RecordRestoreParts(context.Context, *RecordRestorePartsRequest) (*RecordRestorePartsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordRestoreParts not implemented")
+}
+func (UnimplementedBulkServer) AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdvanceRestore not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -258,6 +276,24 @@ func _Bulk_RecordRestoreParts_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_AdvanceRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdvanceRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).AdvanceRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_AdvanceRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).AdvanceRestore(ctx, req.(*AdvanceRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -284,6 +320,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordRestoreParts",
 			Handler:    _Bulk_RecordRestoreParts_Handler,
+		},
+		{
+			MethodName: "AdvanceRestore",
+			Handler:    _Bulk_AdvanceRestore_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

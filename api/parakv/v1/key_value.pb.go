@@ -480,7 +480,7 @@ type Operation struct {
 	AllowNegative bool   `protobuf:"varint,6,opt,name=allow_negative,json=allowNegative,proto3" json:"allow_negative,omitempty"`
 	// For ADD: an absent key counts as 0 instead of failing the transaction.
 	CreateIfAbsent bool `protobuf:"varint,7,opt,name=create_if_absent,json=createIfAbsent,proto3" json:"create_if_absent,omitempty"`
-	// For PUT_IF_ABSENT in a Request with a restore_id: the commit_timestamp that
+	// For PUT or PUT_IF_ABSENT in a Request with a restore_id: the commit_timestamp that
 	// reads report for the row. It must be below the cluster time.
 	OriginalTimestamp uint64 `protobuf:"fixed64,8,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
 	// For ADD: CommitResponse.balances gets the key's value at the commit

@@ -127,7 +127,7 @@ func describeInvalidOperation(operation *Operation) string {
 	switch {
 	case operationType < OperationType_OPERATION_TYPE_PUT || operationType > OperationType_OPERATION_TYPE_CHECK_ABSENT:
 		return "type=" + operationType.String() + " is not an operation type"
-	case operation.OriginalTimestamp != 0 && operationType != OperationType_OPERATION_TYPE_PUT_IF_ABSENT:
+	case operation.OriginalTimestamp != 0 && operationType != OperationType_OPERATION_TYPE_PUT && operationType != OperationType_OPERATION_TYPE_PUT_IF_ABSENT:
 		return "original_timestamp is set, but type=" + operationType.String() + " takes none"
 	case operationType == OperationType_OPERATION_TYPE_ADD:
 		return describeInvalidAdd(operation)

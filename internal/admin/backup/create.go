@@ -108,7 +108,7 @@ func (c *creation) openManifest(ctx context.Context, manifest *storedManifest) (
 			manifest.Boundaries = append(manifest.Boundaries, span.Start)
 		}
 	}
-	manifest.Configuration, err = readConfiguration(ctx, c.cluster)
+	manifest.Configuration, err = ReadConfiguration(ctx, c.cluster)
 	if err != nil && ctx.Err() == nil {
 		// The rows of a cluster that is failing matter more.
 		c.cluster.ReportWarning(fmt.Errorf("the backup will lack the cluster's settings: %w", err))

@@ -1,18 +1,15 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
@@ -28,8 +25,6 @@ const (
 	maxManifestBytes = 8 << 20
 	// maxConflictDelay spreads out the processes that change the manifest at the same time.
 	maxConflictDelay = 100 * time.Millisecond
-	// manifestEndFormat ends the text, with the CRC-32C of all bytes before it.
-	manifestEndFormat = ",\n  \"checksum\": \"%08x\"\n}\n"
 )
 
 // ID is a random number, shown in hexadecimal.
@@ -81,8 +76,6 @@ type storedManifest struct {
 	// Boundaries cut the key space into spans, which belong to the parts in turn.
 	Boundaries [][]byte     `json:"boundaries,omitempty"`
 	Parts      []storedPart `json:"parts,omitempty"`
-	// Checksum is set only while decoding.
-	Checksum string `json:"checksum,omitempty"`
 }
 
 func readManifest(ctx context.Context, store objectstore.Store) (storedManifest, objectstore.Version, error) {
@@ -124,31 +117,20 @@ func decodeManifest(text []byte) (manifest storedManifest, err error) {
 }
 
 func (m *storedManifest) decodeWithChecksum(text []byte) error {
-	bodyBytes := max(len(text)-len(appendChecksum(nil)), 0)
-	if !bytes.Equal(text, appendChecksum(text[:bodyBytes:bodyBytes])) {
-		return errors.New("it does not end with the checksum of its text")
-	}
-	if err := json.Unmarshal(text, m, json.RejectUnknownMembers(true)); err != nil {
+	if err := objectstore.DecodeDocument(text, m); err != nil {
 		return err
 	}
-	m.Checksum = ""
 	return m.validateParts()
 }
 
-func appendChecksum(body []byte) []byte {
-	return fmt.Appendf(body, manifestEndFormat, crc32.Checksum(body, checksumTable))
+func encodeManifest(manifest storedManifest) ([]byte, error) {
+	return objectstore.EncodeDocument(manifest, maxManifestBytes)
 }
 
-func encodeManifest(manifest storedManifest) ([]byte, error) {
-	text, err := json.Marshal(manifest, jsontext.WithIndent("  "))
-	if err != nil {
-		return nil, err
-	}
-	text = appendChecksum(bytes.TrimSuffix(text, []byte("\n}")))
-	if len(text) > maxManifestBytes {
-		return nil, fmt.Errorf("manifest_bytes=%d exceeds max_manifest_bytes=%d", len(text), maxManifestBytes)
-	}
-	return text, nil
+// ReadSummary reads only the manifest. The error for a location without one matches fs.ErrNotExist.
+func ReadSummary(ctx context.Context, store objectstore.Store) (Manifest, error) {
+	manifest, _, err := readManifest(ctx, store)
+	return manifest.Manifest, err
 }
 
 // updateManifest calls edit on the current manifest, which is zero if there is none, and stores the

@@ -68,7 +68,7 @@ func (s *Source) RestorePart(ctx context.Context, cluster *bulk.Cluster) (Restor
 }
 
 func (s *Source) hasEnded(state *parakvv1.GetRestoreResponse) bool {
-	return ID(state.GetEndedRestoreId()) == s.BackupID
+	return state != nil && !s.isRunning(state)
 }
 
 func (s *Source) isRunning(state *parakvv1.GetRestoreResponse) bool {
@@ -91,10 +91,10 @@ func (s *Source) closeCluster(ctx context.Context, cluster *bulk.Cluster) (targe
 		case errors.Is(context.Cause(watched), errClosedMeanwhile):
 		case err != nil:
 			return 0, err
-		case hasRows && s.RowCount == 0 && !s.part.isWhole():
-			// The files of this part may not cover those rows.
+		case hasRows && (s.OnRowsRestored != nil || (s.RowCount == 0 && !s.part.isWhole())):
+			// A comparison with the files of this part would not cover those rows.
 			return 0, errors.New("a restore needs an empty cluster, and nothing was written")
-		case hasRows || s.RowCount == 0:
+		case hasRows || (s.RowCount == 0 && s.OnRowsRestored == nil):
 			return targetOpen, nil
 		case s.part.isWhole():
 			target = targetEmpty
@@ -123,7 +123,7 @@ func (s *Source) compareOpenCluster(ctx context.Context, cluster *bulk.Cluster) 
 		return err
 	}
 	// A backup without rows still has a configuration.
-	return s.Configuration.applyTo(ctx, cluster)
+	return s.Configuration.ApplyTo(ctx, cluster)
 }
 
 // AbandonRestore opens a cluster with the rows that its unfinished restore has
@@ -161,10 +161,13 @@ func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config b
 	if err != nil || len(unfinishedParts) > 0 {
 		return unfinishedParts, err
 	}
+	if s.OnRowsRestored != nil {
+		return nil, s.OnRowsRestored(watched, cluster)
+	}
 	// The snapshot is at or above all commits of the restore.
 	snapshot, err := cluster.DB.OpenSnapshot(watched, nil)
 	if err == nil {
-		err = s.Configuration.applyTo(watched, cluster)
+		err = s.Configuration.ApplyTo(watched, cluster)
 	}
 	if err == nil {
 		return nil, cluster.SetRestore(ctx, uint64(s.BackupID), false, snapshot.GetTimestamp())

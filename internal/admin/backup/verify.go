@@ -21,8 +21,11 @@ type Source struct {
 	Manifest
 	// Configuration is what Restore applies to the cluster. It may be nil.
 	Configuration *Configuration
-	store         objectstore.Store
-	part          Part
+	// OnRowsRestored, if set, replaces the last steps of Restore, so the cluster stays closed without
+	// the Configuration. It runs once the cluster equals the backup, with a connection that the cluster admits.
+	OnRowsRestored func(context.Context, *bulk.Cluster) error
+	store          objectstore.Store
+	part           Part
 	// files are those of part.
 	files []dataFile
 }

@@ -112,8 +112,8 @@ func TestVerifyNamesTheFaultInBoundedMemory(t *testing.T) {
 		return encodeBlocks(b)
 	}
 	editManifest := func(old, replacement string) []byte {
-		body := valid[manifestName][:len(valid[manifestName])-len(appendChecksum(nil))]
-		return appendChecksum(bytes.ReplaceAll(body, []byte(old), []byte(replacement)))
+		body := valid[manifestName][:len(valid[manifestName])-len(objectstore.AppendChecksum(nil))]
+		return objectstore.AppendChecksum(bytes.ReplaceAll(body, []byte(old), []byte(replacement)))
 	}
 	for _, test := range []struct {
 		name     string
@@ -235,10 +235,10 @@ func FuzzCompressedBlock(f *testing.F) {
 // FuzzManifest also adds a valid checksum, to reach the decoder behind it.
 func FuzzManifest(f *testing.F) {
 	valid := makeValidFiles(f)[manifestName]
-	f.Add(valid[:len(valid)-len(appendChecksum(nil))])
+	f.Add(valid[:len(valid)-len(objectstore.AppendChecksum(nil))])
 	f.Add([]byte(`{"format_version":2,"backup_id":"b","snapshot_timestamp":"5","complete":true,"file_count":2}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		for _, text := range [][]byte{body, appendChecksum(slices.Clip(body))} {
+		for _, text := range [][]byte{body, objectstore.AppendChecksum(slices.Clip(body))} {
 			manifest, err := decodeManifest(text)
 			if err != nil {
 				continue

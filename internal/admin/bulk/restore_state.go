@@ -75,3 +75,11 @@ func (c *Cluster) RecordRestoreParts(ctx context.Context, restoreID uint64, part
 	})
 	return recordedMask, err
 }
+
+// AdvanceRestore is Bulk.AdvanceRestore.
+func (c *Cluster) AdvanceRestore(ctx context.Context, request *parakvv1.AdvanceRestoreRequest) error {
+	return c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
+		_, err := node.AdvanceRestore(ctx, request)
+		return err
+	})
+}

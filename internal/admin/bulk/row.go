@@ -15,6 +15,8 @@ type Row struct {
 	CommitTimestamp client.Timestamp
 	// Line is the row's line in an input file, or zero.
 	Line int
+	// IsDeleted is for Cluster.ReplaceRows, which then deletes the key.
+	IsDeleted bool
 }
 
 // CountBytes returns the size of the key and the value.

@@ -189,3 +189,11 @@ func (d Directory) DeleteObject(_ context.Context, name string) error {
 	}
 	return nil
 }
+
+// OpenSubstore implements Store.
+func (d Directory) OpenSubstore(name string) Store { return Directory(d.getPath(name)) }
+
+// DeleteSubstore implements Store.
+func (d Directory) DeleteSubstore(_ context.Context, name string) error {
+	return os.RemoveAll(d.getPath(name))
+}

@@ -195,3 +195,20 @@ func (b *bucket) DeleteObject(ctx context.Context, name string) error {
 	}
 	return err
 }
+
+// OpenSubstore implements Store.
+func (b *bucket) OpenSubstore(name string) Store {
+	substore := *b
+	substore.prefix += name + "/"
+	return &substore
+}
+
+// DeleteSubstore implements Store.
+func (b *bucket) DeleteSubstore(ctx context.Context, name string) error {
+	substore := b.OpenSubstore(name)
+	names, err := substore.ListObjects(ctx)
+	if err != nil {
+		return err
+	}
+	return DeleteObjects(ctx, substore, names)
+}

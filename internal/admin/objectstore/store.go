@@ -1,10 +1,13 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Version identifies the content of an object. Equal content may have an equal version.
@@ -32,6 +35,11 @@ type Store interface {
 	ListObjects(ctx context.Context) ([]string, error)
 	// DeleteObject also succeeds for a missing object.
 	DeleteObject(ctx context.Context, name string) error
+	// OpenSubstore returns the subdirectory or deeper prefix with name, and sends no request. Once
+	// that has an object, ListObjects returns its name, in S3 with a slash at the end.
+	OpenSubstore(name string) Store
+	// DeleteSubstore deletes all objects of a substore that has no substore itself, in any order.
+	DeleteSubstore(ctx context.Context, name string) error
 }
 
 // TemporarySuffix ends the name of a write that is in progress or was interrupted.
@@ -42,4 +50,17 @@ func checkObjectSize(name string, objectBytes int64, maxBytes int) error {
 		return fmt.Errorf("object=%s has object_bytes=%d, which exceeds max_bytes=%d", name, objectBytes, maxBytes)
 	}
 	return nil
+}
+
+// DeleteObjects deletes several objects at a time.
+func DeleteObjects(ctx context.Context, store Store, names []string) error {
+	const parallelism = 16
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for _, name := range names {
+		if groupContext.Err() == nil {
+			group.Go(func() error { return store.DeleteObject(groupContext, name) })
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }

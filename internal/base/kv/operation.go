@@ -28,7 +28,7 @@ func isWithin(value, lowest, highest int128.Int) bool {
 func ApplyOperation(operation *parakvv1.Operation, current Version) (Version, parakvv1.ConditionFailure) {
 	switch operation.Type {
 	case parakvv1.OperationType_OPERATION_TYPE_PUT:
-		return Version{Exists: true, Value: operation.Value}, NoFailure
+		return Version{Exists: true, Value: operation.Value, OriginalTimestamp: hlc.Timestamp(operation.OriginalTimestamp)}, NoFailure
 	case parakvv1.OperationType_OPERATION_TYPE_DELETE:
 		return Version{}, NoFailure
 	case parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT:

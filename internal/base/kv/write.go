@@ -153,7 +153,7 @@ func (w *Write) Fold(operation *parakvv1.Operation) bool {
 	followsAdd := w.Effect == EffectAdd
 	switch operation.Type {
 	case parakvv1.OperationType_OPERATION_TYPE_PUT:
-		w.overwrite(Version{Exists: true, Value: operation.Value})
+		w.overwrite(Version{Exists: true, Value: operation.Value, OriginalTimestamp: hlc.Timestamp(operation.OriginalTimestamp)})
 	case parakvv1.OperationType_OPERATION_TYPE_DELETE:
 		w.overwrite(Version{})
 	case parakvv1.OperationType_OPERATION_TYPE_PUT_IF_ABSENT:

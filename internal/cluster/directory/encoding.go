@@ -10,8 +10,9 @@ import (
 )
 
 // formatVersion 1 lacks Maintenance.HistoryStart, 2 lacks Abandonments, 3 lacks Commands, and 4 lacks
-// ActiveVersion, ExpiryRules, Settings.ChangeRetention and Settings.MaxBlockingTime. All are still decoded.
-const formatVersion = 5
+// ActiveVersion, ExpiryRules, Settings.ChangeRetention and Settings.MaxBlockingTime. 5 lacks
+// Maintenance.RestoredThrough. All are still decoded.
+const formatVersion = 6
 
 // quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
 const quarantinedFlag = 1 << 6

@@ -26,6 +26,9 @@ type Maintenance struct {
 	HistoryStart hlc.Timestamp
 	// RestoreParts belongs to RestoreID, or to EndedRestoreID if that is zero.
 	RestoreParts RestoreParts
+	// RestoredThrough belongs to the same restore, and is zero unless that has reached RestoreStageReplay. The
+	// cluster has at least the source cluster's commits through it, and exactly those once the restore has finished.
+	RestoredThrough hlc.Timestamp
 }
 
 // HistoryHold keeps Timestamp readable until ExpiresAt. The expiry bounds the
@@ -59,6 +62,9 @@ func (m *Maintenance) code(c *codec.Codec, version uint8) {
 		codec.Uint(c, &m.RestoreParts.Count)
 		codec.Fixed(c, &m.RestoreParts.FinishedMask)
 	}
+	if version >= 6 {
+		codec.Fixed(c, &m.RestoredThrough)
+	}
 }
 
 // GetRestoreState returns a value that changes with each start and each end of a restore.
@@ -67,7 +73,7 @@ func (m *Maintenance) GetRestoreState() uint64 { return m.RestoreID ^ uint64(m.H
 // IsEqual reports whether both have the same holds and restore.
 func (m *Maintenance) IsEqual(other *Maintenance) bool {
 	return m.RestoreID == other.RestoreID && m.EndedRestoreID == other.EndedRestoreID && m.HistoryStart == other.HistoryStart &&
-		m.RestoreParts == other.RestoreParts && slices.Equal(m.HistoryHolds, other.HistoryHolds)
+		m.RestoreParts == other.RestoreParts && m.RestoredThrough == other.RestoredThrough && slices.Equal(m.HistoryHolds, other.HistoryHolds)
 }
 
 // FindHistoryHold returns the hold with id, or the zero value.
@@ -147,10 +153,9 @@ func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestam
 			next.Maintenance.HistoryStart = now
 		}
 	case restoreID == d.Maintenance.EndedRestoreID:
-		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONDITION_FAILED,
-			"the restore of backup_id=%016x into this cluster has ended; restore into a new cluster", restoreID)
+		return nil, newEndedRestoreError(restoreID)
 	case d.Maintenance.RestoreID == 0:
-		next.Maintenance.RestoreID, next.Maintenance.RestoreParts = restoreID, RestoreParts{}
+		next.Maintenance.RestoreID, next.Maintenance.RestoreParts, next.Maintenance.RestoredThrough = restoreID, RestoreParts{}, 0
 	}
 	return next, nil
 }

@@ -18,15 +18,15 @@ type CallID uint64
 // GetLoop returns the index of the event loop that made the call.
 func (id CallID) GetLoop() int { return int(id & 0xff) }
 
-// RestoreCallFlag is set in the ID of a call that started while its caller knew the cluster to be closed for a restore.
-const RestoreCallFlag CallID = 1 << 63
+// RestoreStageShift is the position of the top two bits of a CallID. They are the directory.RestoreStage that the caller knew at the start of the call.
+const RestoreStageShift = 62
 
 // ReadQueueCallFlag is set in the CallID of a Read whose router repeats it after a refusal. Earlier releases,
 // which fail such a read, never set it: it would be the top bit of their index of outstanding calls.
 const ReadQueueCallFlag CallID = 1 << 31
 
-// IsForRestore reports whether id has RestoreCallFlag.
-func (id CallID) IsForRestore() bool { return id&RestoreCallFlag != 0 }
+// GetRestoreStage returns the bits at RestoreStageShift.
+func (id CallID) GetRestoreStage() uint8 { return uint8(id >> RestoreStageShift) }
 
 // Envelope addresses a Message.
 type Envelope struct {

@@ -83,6 +83,10 @@ func checkDirectory(d *directory.Directory, position hlc.Timestamp) *parakvv1.Er
 		return parakvv1.NewError(reasonExpired, "the change feed is off, because change_retention=0; enable it with 'parakv settings set --change-retention'")
 	case d.Maintenance.RestoreID != 0:
 		return parakvv1.NewError(reasonUnavailable, "the cluster is closed for the restore of backup_id=%016x", d.Maintenance.RestoreID)
+	case position < d.Maintenance.HistoryStart && d.Maintenance.RestoredThrough != 0:
+		return parakvv1.NewError(reasonExpired, "after_timestamp=%d is below history_start=%d, when a restore or promotion ended with the source's commits through "+
+			"restored_through=%d; a consumer that has processed exactly those continues at history_start, and any other must start from a snapshot",
+			position, d.Maintenance.HistoryStart, d.Maintenance.RestoredThrough)
 	case position < d.Maintenance.HistoryStart:
 		return parakvv1.NewError(reasonExpired, "after_timestamp=%d is below history_start=%d, when a restore ended", position, d.Maintenance.HistoryStart)
 	}

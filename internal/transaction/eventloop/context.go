@@ -158,5 +158,7 @@ func (c *Context) ScheduleBatch(pacer *pacing.Pacer, interval time.Duration) tim
 	return pacer.ScheduleBatch(c.Now, clusterTime, interval)
 }
 
-// IsForRestore is wire.CallID.IsForRestore of the call.
-func (c Caller) IsForRestore() bool { return c.callID.IsForRestore() }
+// GetRestoreStage is wire.CallID.GetRestoreStage of the call.
+func (c Caller) GetRestoreStage() directory.RestoreStage {
+	return directory.RestoreStage(c.callID.GetRestoreStage())
+}

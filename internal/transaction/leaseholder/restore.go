@@ -2,10 +2,10 @@ package leaseholder
 
 import "github.com/lemonfield-pay/parakv/internal/network/wire"
 
-// rejectAcrossRestore ends r if its coordinator and this node disagree on whether the cluster is closed
-// for a restore. Either may have missed the change, so the client gets a retryable error.
+// rejectAcrossRestore ends r if its coordinator and this node disagree on the stage of
+// a restore. Either may have missed the change, so the client gets a retryable error.
 func (l *Leaseholder) rejectAcrossRestore(r *request) (isRejected bool) {
-	if r.caller.IsForRestore() == (l.Context.Directory.Maintenance.RestoreID != 0) {
+	if r.caller.GetRestoreStage() == l.Context.Directory.Maintenance.GetRestoreStage() {
 		return false
 	}
 	if _, isPrepare := r.body.(*wire.Prepare); isPrepare {

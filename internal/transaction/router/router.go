@@ -171,11 +171,9 @@ func (r *Router) Start(call *Call) {
 	} else {
 		r.slots = append(r.slots, callSlot{})
 	}
-	r.serial = max((r.serial+1)&math.MaxInt32, 1) // The top bit is wire.RestoreCallFlag.
+	r.serial = max((r.serial+1)&(math.MaxUint32>>2), 1) // The top two bits are the restore stage.
 	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
-	if r.context.Directory.Maintenance.RestoreID != 0 {
-		call.id |= wire.RestoreCallFlag
-	}
+	call.id |= wire.CallID(r.context.Directory.Maintenance.GetRestoreStage()) << wire.RestoreStageShift
 	if _, isRead := call.Request.(*wire.Read); isRead {
 		call.id |= wire.ReadQueueCallFlag
 	}
