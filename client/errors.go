@@ -30,7 +30,7 @@ var (
 	// Reads work, and so do deletes unless they would reach a critical disk
 	// (docs/storage.md#full-disks). It is not retried.
 	ErrDiskFull = errors.New("disk full")
-	// ErrPermissionDenied means that the role of the client's certificate does not
+	// ErrPermissionDenied means that the role or the grants of the client's certificate do not
 	// permit the call, or that the client and the nodes do not accept each other's
 	// TLS settings. It is not retried.
 	ErrPermissionDenied = errors.New("permission denied")

@@ -165,6 +165,27 @@ groups:
         annotations:
           summary: "The cluster has {{ $value }} node IDs left. Without one, no empty node can join."
 
+      - alert: ParakvAccessFilesDiffer
+        expr: max(parakv_access_files_checksum{job="parakv"}) != min(parakv_access_files_checksum{job="parakv"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes use different grants or revocation lists, so some permit what others refuse."
+
+      - alert: ParakvAccessFilesInvalid
+        expr: parakv_access_files_invalid{job="parakv"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} ignores an invalid file in its TLS directory, and may not start with it."
+
+      - alert: ParakvAuditLogFailing
+        expr: parakv_audit_log_failing{job="parakv"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log."
+
       - alert: ParakvCertificateExpiring
         expr: parakv_certificate_expiry_timestamp_seconds{job="parakv"} - time() < 14 * 86400
         labels: {severity: warning}

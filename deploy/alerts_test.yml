@@ -24,6 +24,10 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="election_started"}', values: 7x60}
       - {series: 'parakv_events_total{job="parakv", instance="a", event="data_quarantined"}', values: 0x60}
       - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 31536000x60}
+      - {series: 'parakv_access_files_checksum{job="parakv", instance="a"}', values: 5x60}
+      - {series: 'parakv_access_files_checksum{job="parakv", instance="b"}', values: 5x60}
+      - {series: 'parakv_access_files_invalid{job="parakv", instance="a"}', values: 0x60}
+      - {series: 'parakv_audit_log_failing{job="parakv", instance="a"}', values: 0x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.01"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="+Inf"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="consensus", le="0.01"}', values: 0+100x60}
@@ -63,6 +67,10 @@ tests:
       - {series: 'parakv_events_total{job="parakv", instance="a", event="row_repaired"}', values: 1x60}
       - {series: 'parakv_differing_groups{job="parakv", instance="a"}', values: 1x60}
       - {series: 'parakv_certificate_expiry_timestamp_seconds{job="parakv", instance="a"}', values: 86400x60}
+      - {series: 'parakv_access_files_checksum{job="parakv", instance="a"}', values: 5x60}
+      - {series: 'parakv_access_files_checksum{job="parakv", instance="b"}', values: 6x60}
+      - {series: 'parakv_access_files_invalid{job="parakv", instance="a"}', values: 1x60}
+      - {series: 'parakv_audit_log_failing{job="parakv", instance="a"}', values: 1x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="0.1"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="commit", le="+Inf"}', values: 0+100x60}
       - {series: 'parakv_commit_stage_seconds_bucket{job="parakv", instance="a", stage="consensus", le="0.01"}', values: 0+100x60}
@@ -98,6 +106,9 @@ tests:
           - {labels: '{alertname="ParakvDifferenceRepaired"}', value: 1}
           - {labels: '{alertname="ParakvNodeIDsRunningOut"}', value: 1}
           - {labels: '{alertname="ParakvCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ParakvAccessFilesDiffer"}', value: 1}
+          - {labels: '{alertname="ParakvAccessFilesInvalid"}', value: 1}
+          - {labels: '{alertname="ParakvAuditLogFailing"}', value: 1}
           - {labels: '{alertname="ParakvStoreBacklog"}', value: 1}
           - {labels: '{alertname="ParakvWriteStalls"}', value: 1}
           - {labels: '{alertname="ParakvKeyFilterSaturated"}', value: 1}

@@ -15,8 +15,8 @@ import (
 )
 
 func newCertCommand() *cobra.Command {
-	command := newCommandGroup("cert", "Create a CA, and certificates for nodes and clients")
-	command.AddCommand(newCreateCACommand(), newIssueCommand(), newCertCheckCommand())
+	command := newCommandGroup("cert", "Create a CA, and issue and revoke certificates of nodes and clients")
+	command.AddCommand(newCreateCACommand(), newIssueCommand(), newCertCheckCommand(), newRevokeCommand())
 	return command
 }
 
@@ -95,7 +95,7 @@ func newIssueCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	flags.StringVar(&caDirectory, "ca-directory", "", "directory of the CA that signs")
-	flags.StringVar(&roleName, "role", "", "reader, writer, admin or node")
+	flags.StringVar(&roleName, "role", "", "monitor, reader, writer, admin or node")
 	flags.StringSliceVar(&request.Hosts, "hosts", nil, "for a node: its DNS names and IP addresses, separated by commas")
 	flags.StringVar(&request.Name, "name", "", "name of the holder (default: the first host, or the role)")
 	flags.DurationVar(&lifetime, "lifetime", certs.DefaultLifetime, "how long the certificate is valid, at most as long as the CA")
@@ -113,6 +113,9 @@ func newCertCheckCommand() *cobra.Command {
 	}, "directory with ca.crt, tls.crt and tls.key", func(output io.Writer, directory string) error {
 		credentials, err := certs.Load(directory)
 		if err != nil {
+			return err
+		}
+		if err := credentials.CheckOwnRevocation(); err != nil {
 			return err
 		}
 		lines := []string{"valid " + describeCertificate(credentials.GetCertificate())}
@@ -136,5 +139,5 @@ func describeCertificate(certificate *x509.Certificate) string {
 	if hosts = append(hosts, certificate.DNSNames...); len(hosts) > 0 {
 		text += fmt.Sprintf(" hosts=%q", strings.Join(hosts, ","))
 	}
-	return text + " expires_at=" + certificate.NotAfter.Format(time.RFC3339)
+	return text + " expires_at=" + certificate.NotAfter.Format(time.RFC3339) + " serial=" + certs.FormatSerial(certificate.SerialNumber)
 }

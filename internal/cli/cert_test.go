@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/certs/certstest"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -75,4 +76,36 @@ func TestCommandsUseTheTLSDirectory(t *testing.T) {
 	checkCommandLine(t, "put key value --timeout 2m"+admin, exitSuccess, "committed")
 	checkCommandLine(t, "put key other --timeout 2m"+reader, exitFailure, "permission denied: a commit needs role=writer")
 	checkCommandLine(t, "get key --timeout 2m"+reader, exitSuccess, "value")
+	monitor := plaintext + " --tls-directory " + authority.IssueIdentity(certs.RoleMonitor)
+	checkCommandLine(t, "status --json"+monitor, exitSuccess, `"reachable_node_count":3`)
+	checkCommandLine(t, "transaction list --slow"+monitor, exitSuccess, "")
+	checkCommandLine(t, "settings show"+monitor, exitSuccess, "retention")
+	checkCommandLine(t, "get key --timeout 2m"+monitor, exitFailure, "permission denied: a read needs role=reader")
+}
+
+func TestCommandsWorkWithinAGrant(t *testing.T) {
+	authority := certstest.CreateAuthority(t)
+	nodeDirectory := authority.IssueIdentity(certs.RoleNode)
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(nodeDirectory, "grants.yaml"), []byte("writer: {write: [own/]}"), 0o600))
+	cluster := servertest.StartCluster(t, servertest.Options{TLSDirectory: nodeDirectory})
+	writer := " --endpoints " + strings.Join(cluster.Endpoints, ",") + " --tls-directory " + authority.IssueIdentity(certs.RoleWriter)
+	rows := filepath.Join(t.TempDir(), "rows.jsonl")
+	testcheck.RequireNoError(t, os.WriteFile(rows, []byte(`{"key":"own/a","value":"imported"}`), 0o600))
+	checkCommandLine(t, "import "+rows+writer, exitSuccess, "")
+	checkCommandLine(t, "export --prefix own/"+writer, exitSuccess, "imported")
+	checkCommandLine(t, "export"+writer, exitFailure, "needs a read grant")
+	checkCommandLine(t, "changes --after 1"+writer, exitFailure, "needs a read grant")
+	checkCommandLine(t, "backup "+t.TempDir()+writer, exitFailure, "needs a read grant")
+}
+
+func TestRevokeListsOneCertificate(t *testing.T) {
+	authority := certstest.CreateAuthority(t)
+	revoke, directory := "cert revoke --ca-directory "+authority.Directory, authority.IssueIdentity(certs.RoleWriter)
+	checkCommandLine(t, revoke+" --certificate "+filepath.Join(directory, certs.CertificateFile), exitSuccess, "revoked_count=1")
+	checkCommandLine(t, revoke+" --serial 0a:FF", exitSuccess, "serial=0AFF revoked_count=2")
+	checkCommandLine(t, revoke+" --serial payments", exitFailure, "hexadecimal digits")
+	checkCommandLine(t, revoke+" --certificate "+filepath.Join(directory, certs.CAFile), exitFailure, "is the CA itself")
+	checkCommandLine(t, revoke+" --certificate "+filepath.Join(certstest.CreateAuthority(t).IssueIdentity(certs.RoleWriter), certs.CertificateFile), exitFailure, "has issuer=")
+	testcheck.RequireNoError(t, os.Link(filepath.Join(authority.Directory, certs.RevocationFile), filepath.Join(directory, certs.RevocationFile)))
+	checkCommandLine(t, "cert check --directory "+directory, exitFailure, "is revoked in ca.crl")
 }

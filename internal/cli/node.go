@@ -53,6 +53,7 @@ If they have none yet, it waits for 'parakv init'.`,
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", server.DefaultHTTPListenAddress, "HOST:PORT for the status page, /metrics and /debug/pprof; the log shows the chosen port")
 	flags.StringVar(&config.TLSDirectory, tlsDirectoryFlag, "", "`directory` with the node's ca.crt, tls.crt and tls.key; every connection then needs a certificate")
 	flags.BoolVar(&config.HTTPTLS, "http-tls", false, "require TLS and a client certificate on --http-listen too; without it, a node with TLS serves only /metrics, /healthz and /readyz there")
+	flags.StringVar(&config.AuditLogPath, "audit-log", "", "`file` for administrative actions and denials (default with TLS: audit.log in the data directory)")
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit addresses other than loopback without TLS or authentication")
 	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops (default: one per 2 usable cores, at most 4)")
 	flags.IntSliceVar(&config.LoopCores, "loop-cores", nil, "a dedicated core for each event loop, separated by commas; sets --shards (Linux)")

@@ -145,8 +145,13 @@ func (s *shard) startRequest(submission *Submission) {
 }
 
 func (s *shard) rejectRequest(submission *Submission, failure *parakvv1.Error) {
+	if failure.Reason == parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED && !submission.IsFromWriter {
+		s.coordinator.Deny(submission.transactionID, failure, submission.Respond)
+	} else {
+		s.coordinator.Reject(submission.transactionID, failure, submission.deadline, submission.Respond)
+	}
 	// Only a rejection that waits for an outcome or for earlier steps keeps the request.
-	if s.coordinator.Reject(submission.transactionID, failure, submission.deadline, submission.Respond); submission.hasResponse {
+	if submission.hasResponse {
 		submission.Release()
 	}
 }

@@ -20,6 +20,9 @@ type Submission struct {
 	// Rejection, if set, fails the request and aborts its transaction. The request is
 	// ambiguous instead if that transaction may have committed.
 	Rejection *parakvv1.Error
+	// IsFromWriter is set if the client's role permits commits. Without it, a Rejection
+	// with PERMISSION_DENIED aborts no running transaction.
+	IsFromWriter bool
 	// Client sent Request on Connection. Either may be nil.
 	Client     *coordinator.Client
 	Connection *coordinator.Connection

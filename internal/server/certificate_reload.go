@@ -36,6 +36,7 @@ func (s *Server) reloadCertificates(ctx context.Context) {
 	for isFirstLoad := true; ; isFirstLoad = false {
 		hasChanged, err := s.credentials.Reload()
 		certificate, expiresAt := s.credentials.GetCertificate(), s.credentials.GetExpiry()
+		s.hasInvalidCertificates.Store(err != nil)
 		if err == nil {
 			loggedFailure = ""
 		} else if err.Error() != loggedFailure {
@@ -44,7 +45,7 @@ func (s *Server) reloadCertificates(ctx context.Context) {
 		}
 		if hasChanged || isFirstLoad {
 			logger.Info("loaded certificates", "subject", certificate.Subject.String(), "issuer", certificate.Issuer.String(),
-				"expires_at", expiresAt, "ca_count", len(s.credentials.ListAuthorities()))
+				"expires_at", expiresAt, "ca_count", len(s.credentials.ListAuthorities()), "has_revocation_list", s.credentials.GetRevocationFile() != "")
 		}
 		if time.Until(expiresAt) < expiresAt.Sub(certificate.NotBefore)/expiryWarningDivisor && time.Since(warnedAt) > expiryWarningInterval {
 			warnedAt = time.Now()

@@ -51,6 +51,8 @@ type Config struct {
 	// HTTPTLS makes HTTPListenAddress require TLS and a client certificate too.
 	// Without it, a node with a TLSDirectory serves only /metrics, /healthz and /readyz there.
 	HTTPTLS bool
+	// AuditLogPath is the file of the audit log. Empty is audit.log in DataDirectory with TLS, and otherwise no log.
+	AuditLogPath string
 	// Insecure permits listen addresses other than loopback without TLS.
 	Insecure bool
 	// ZoneDelay and ZoneJitter are added to every frame to another zone.

@@ -16,7 +16,7 @@ import (
 func (s *Server) newHTTPHandler(statusPool *adminclient.Pool) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(s.metrics, statusCollector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(s.newCertificateExpiryGauge())
+	registry.MustRegister(append(s.newPolicyCollectors(), s.newCertificateExpiryGauge())...)
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", statuspage.NewHandler(statusPool, s.address))
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

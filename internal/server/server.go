@@ -20,6 +20,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
@@ -37,9 +38,13 @@ type Server struct {
 	httpListener  *net.TCPListener
 	// credentials is nil without TLS.
 	credentials *certs.Credentials
+	policy      access.Policy
 	metrics     *metrics.Set
 	health      *health.Server
 	frontend    *frontend.Frontend
+
+	// These are set while a reload keeps the previous files.
+	hasInvalidGrants, hasInvalidCertificates atomic.Bool
 
 	pins map[int]*affinity.Pin
 	// isUnverifiedCopy is as in inventory.
@@ -103,6 +108,9 @@ func (s *Server) acquireResources() error {
 	if s.credentials, err = certs.LoadNode(s.config.TLSDirectory, host); err != nil {
 		return err
 	}
+	if err := s.loadPolicy(); err != nil {
+		return err
+	}
 	return s.dataDirectory.excludeEarlierReleases()
 }
 
@@ -140,7 +148,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer statusPool.Close()
 	grpcServer := s.newGRPCServer(statusPool)
 	connections := listener.NewConnectionTable(s.config.MaxConnectionCount, s.config.Logger)
-	httpAccess := listener.HTTPAccess{Credentials: s.credentials, RequiresTLS: s.config.HTTPTLS, IsInsecure: s.config.Insecure}
+	httpAccess := listener.HTTPAccess{Credentials: s.credentials, Policy: &s.policy, RequiresTLS: s.config.HTTPTLS, IsInsecure: s.config.Insecure}
 	httpListener, httpHandler := httpAccess.ProtectHTTP(connections.Track(s.httpListener), listener.AdmitHTTPRequests(s.newHTTPHandler(statusPool)))
 	httpServer := &http.Server{
 		Handler: httpHandler, ConnContext: listener.AttachConnection, ReadHeaderTimeout: listener.PrefaceTimeout,
@@ -148,8 +156,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	splitter := listener.NewPortSplitter(s.listener, connections, map[string]listener.Route{
 		transport.Magic:              {RequiredRole: certs.RoleNode, Serve: s.servePeer},
-		parakvv1.DirectStreamPreface: {RequiredRole: certs.RoleReader, IsClient: true, Serve: s.frontend.ServeDirectStream},
-	}, s.credentials, s.config.Logger)
+		parakvv1.DirectStreamPreface: {RequiredRole: certs.RoleMonitor, IsClient: true, Serve: s.frontend.ServeDirectStream},
+	}, s.credentials, &s.policy, s.config.Logger)
 	// The node outlives ctx, so that it responds to the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStore()
@@ -160,7 +168,9 @@ func (s *Server) Run(ctx context.Context) error {
 	services.Go(func() { _ = httpServer.Serve(httpListener) })
 	if s.credentials != nil {
 		services.Go(func() { s.reloadCertificates(storeCtx) })
+		services.Go(func() { s.reloadGrants(storeCtx) })
 	}
+	stopAuditLog := s.startAuditLog()
 	services.Go(func() {
 		select {
 		case <-ctx.Done():
@@ -174,6 +184,7 @@ func (s *Server) Run(ctx context.Context) error {
 	stopStore()
 	grpcServer.Stop()
 	httpServer.Close()
+	stopAuditLog()
 	s.releaseResources()
 	services.Wait()
 	if err == nil {
@@ -205,7 +216,7 @@ func (s *Server) getBackend() (*frontend.Backend, error) {
 	return d.backend, nil
 }
 
-func (s *Server) servePeer(connection net.Conn, _ certs.Role) {
+func (s *Server) servePeer(connection net.Conn, _ *access.Caller) {
 	if d := s.driver.Load(); d != nil {
 		d.transport.Load().ServeConnection(connection)
 	}

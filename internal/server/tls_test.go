@@ -28,7 +28,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
-var allRoles = []certs.Role{certs.RoleReader, certs.RoleWriter, certs.RoleAdmin, certs.RoleNode}
+var allRoles = []certs.Role{certs.RoleMonitor, certs.RoleReader, certs.RoleWriter, certs.RoleAdmin, certs.RoleNode}
 
 type tlsCluster struct {
 	*servertest.Cluster
@@ -51,7 +51,11 @@ func (c tlsCluster) issueConfig(role certs.Role) *tls.Config {
 
 // dialGRPC, dialProtocol and getHTTP use plaintext if config is nil.
 func (c tlsCluster) dialGRPC(t *testing.T, config *tls.Config) *grpc.ClientConn {
-	connection, err := grpc.NewClient("passthrough:///"+c.Endpoints[0], append(certs.NewDialOptions(func() *tls.Config { return config }, nil), grpc.WithNoProxy())...)
+	return dialGRPCAt(t, c.Endpoints[0], config)
+}
+
+func dialGRPCAt(t *testing.T, address string, config *tls.Config) *grpc.ClientConn {
+	connection, err := grpc.NewClient("passthrough:///"+address, append(certs.NewDialOptions(func() *tls.Config { return config }, nil), grpc.WithNoProxy())...)
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection
@@ -151,7 +155,7 @@ func (c tlsCluster) listConnectionKinds(writer testNode) map[string]connectionKi
 			socket := dialProtocol(t, c.Endpoints[0], config, transport.Magic)
 			return errors.Join(getError(socket.Write(make([]byte, 64))), getError(io.ReadFull(socket, make([]byte, len(certs.PlaintextRejection)+1))))
 		}},
-		"metrics": {certs.RoleReader, false, func(_ *testing.T, config *tls.Config, _ []byte) error { return c.getHTTP(config, "/metrics") }},
+		"metrics": {certs.RoleMonitor, false, func(_ *testing.T, config *tls.Config, _ []byte) error { return c.getHTTP(config, "/metrics") }},
 		"pprof":   {certs.RoleAdmin, false, func(_ *testing.T, config *tls.Config, _ []byte) error { return c.getHTTP(config, "/debug/pprof/") }},
 	}
 }
@@ -208,10 +212,13 @@ func (c tlsCluster) testConnectionKinds(t *testing.T) {
 
 // documentedRoles is the table of docs/security.md, by service or by method.
 var documentedRoles = map[certs.Role][]string{
+	certs.RoleMonitor: {
+		"Health", "ServerReflection", "Tracing", "Transactions.ListTransactions", "Monitoring.SampleNode", "Monitoring.ListGroups",
+		"Cluster.GetSettings", "KeyValue.GetCluster", "KeyValue.Multiplex",
+	},
 	certs.RoleReader: {
-		"Expiry.ListExpiryRules", "Expiry.CountRows",
-		"Tracing", "Transactions.ListTransactions", "ChangeFeed", "Health", "ServerReflection", "Monitoring", "Bulk.ListRanges", "Bulk.HoldHistory", "Bulk.GetRestore", "Cluster.GetSettings",
-		"KeyValue.GetCluster", "KeyValue.Get", "KeyValue.Scan", "KeyValue.OpenSnapshot", "KeyValue.Multiplex",
+		"Expiry.ListExpiryRules", "Expiry.CountRows", "ChangeFeed", "Monitoring.InspectTransaction", "Monitoring.ListLocks",
+		"Bulk.ListRanges", "Bulk.HoldHistory", "Bulk.GetRestore", "KeyValue.Get", "KeyValue.Scan", "KeyValue.OpenSnapshot",
 	},
 	certs.RoleWriter: {"KeyValue.CreateTransactionId", "KeyValue.CommitBatch", "KeyValue.GetOutcome", "KeyValue.Transact"},
 	certs.RoleNode:   {"Membership"},

@@ -36,7 +36,8 @@ type Authority struct {
 	Certificate *x509.Certificate
 	key         crypto.PrivateKey
 	// bundle is the content of CAFile.
-	bundle []byte
+	bundle    []byte
+	directory string
 }
 
 // Request describes a certificate to issue.
@@ -57,7 +58,7 @@ func CreateAuthority(directory string, expiresAt time.Time) (*Authority, error) 
 	// The suffix tells the old and the new CA apart during a rotation.
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "parakv CA " + rand.Text()[:8]}, NotAfter: expiresAt,
-		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}
 	certificate, key, err := createKeyPair(template, nil)
 	if err == nil {
@@ -83,11 +84,11 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ca_directory=%q: %w", directory, err)
 	}
-	return &Authority{Certificate: pair.Leaf, key: pair.PrivateKey, bundle: bundle}, nil
+	return &Authority{Certificate: pair.Leaf, key: pair.PrivateKey, bundle: bundle, directory: directory}, nil
 }
 
 // IssueCertificate writes an identity to directory. It keeps an existing CAFile,
-// which lists two CAs during a rotation.
+// which lists two CAs during a rotation. A new CAFile comes with the CA's RevocationFile.
 func (a *Authority) IssueCertificate(directory string, request Request) (*x509.Certificate, error) {
 	template, err := request.buildTemplate()
 	if err != nil {
@@ -101,6 +102,12 @@ func (a *Authority) IssueCertificate(directory string, request Request) (*x509.C
 	files := []outputFile{{KeyFile, key, keyMode}, {CertificateFile, encodeCertificate(certificate), certificateMode}}
 	if err := a.checkTrustedIn(directory); errors.Is(err, os.ErrNotExist) {
 		files = append(files, outputFile{CAFile, a.bundle, certificateMode})
+		revocations, err := readPEMFile(a.directory, RevocationFile)
+		if err == nil {
+			files = append(files, outputFile{RevocationFile, revocations, certificateMode})
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
 	} else if err != nil {
 		return nil, fmt.Errorf("directory=%q: %w", directory, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,8 +34,11 @@ type Credentials struct {
 	isReloadScheduled atomic.Bool
 }
 
-// identityFiles holds the content of CAFile, CertificateFile and KeyFile.
-type identityFiles struct{ authorities, certificate, key string }
+// identityFiles holds the content of CAFile, CertificateFile, KeyFile and RevocationFile.
+type identityFiles struct {
+	authorities, certificate, key, revocations string
+	hasRevocations                             bool
+}
 
 type identity struct {
 	files         identityFiles
@@ -42,6 +46,7 @@ type identity struct {
 	authorities   []*x509.Certificate
 	authorityPool *x509.CertPool
 	expiresAt     time.Time
+	revokedIDs    map[certificateID]bool
 }
 
 // Load reads a client's identity. An empty directory yields nil, which is plaintext.
@@ -72,12 +77,21 @@ func (c *Credentials) Reload() (hasChanged bool, err error) {
 	authorities, authoritiesErr := readPEMFile(c.directory, CAFile)
 	certificate, certificateErr := readPEMFile(c.directory, CertificateFile)
 	key, keyErr := readPEMFile(c.directory, KeyFile)
-	files := identityFiles{string(authorities), string(certificate), string(key)}
-	if previous := c.current.Load(); previous != nil && previous.files == files {
+	revocations, revocationsErr := readPEMFile(c.directory, RevocationFile)
+	files := identityFiles{string(authorities), string(certificate), string(key), string(revocations), revocationsErr == nil}
+	previous := c.current.Load()
+	if errors.Is(revocationsErr, os.ErrNotExist) {
+		// A replacement in two steps must not lift the revocations meanwhile.
+		revocationsErr = nil
+		if previous != nil {
+			files.revocations, files.hasRevocations = previous.files.revocations, previous.files.hasRevocations
+		}
+	}
+	if previous != nil && previous.files == files && revocationsErr == nil {
 		return false, nil
 	}
 	loaded, parseErr := parseIdentity(files, c.nodeHost)
-	if err := cmp.Or(authoritiesErr, certificateErr, keyErr, parseErr); err != nil {
+	if err := cmp.Or(authoritiesErr, certificateErr, keyErr, revocationsErr, parseErr); err != nil {
 		return false, fmt.Errorf("tls_directory=%q: %w", c.directory, err)
 	}
 	c.current.Store(loaded)
@@ -100,7 +114,7 @@ func parseIdentity(files identityFiles, nodeHost string) (*identity, error) {
 	}
 	options := x509.VerifyOptions{Roots: newPool(authorities), Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	verifiedChains, err := chain[0].Verify(options)
-	err = cmp.Or(err, requireRole(chain[0], RoleReader))
+	err = cmp.Or(err, requireRole(chain[0], RoleMonitor))
 	if err == nil && nodeHost != "" {
 		options.DNSName, options.KeyUsages = nodeHost, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 		_, err = chain[0].Verify(options)
@@ -109,7 +123,11 @@ func parseIdentity(files identityFiles, nodeHost string) (*identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
 	}
-	return &identity{files: files, pair: pair, authorities: authorities, authorityPool: options.Roots, expiresAt: findExpiry(verifiedChains[0])}, nil
+	loaded := &identity{files: files, pair: pair, authorities: authorities, authorityPool: options.Roots, expiresAt: findExpiry(verifiedChains[0])}
+	if files.hasRevocations {
+		loaded.revokedIDs, err = parseRevokedIDs([]byte(files.revocations))
+	}
+	return loaded, err
 }
 
 func newPool(certificates []*x509.Certificate) *x509.CertPool {

@@ -21,6 +21,8 @@ const (
 	CAKeyFile       = "ca.key"
 	CertificateFile = "tls.crt"
 	KeyFile         = "tls.key"
+	// RevocationFile is optional in both kinds of directory.
+	RevocationFile = "ca.crl"
 )
 
 const (
@@ -56,25 +58,29 @@ func readPEMFile(directory, name string) ([]byte, error) {
 	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), nil
 }
 
-// parseCertificates rejects a damaged block, which pem.Decode would skip.
-func parseCertificates(name string, content []byte) (certificates []*x509.Certificate, err error) {
+func parseCertificates(name string, content []byte) ([]*x509.Certificate, error) {
+	return parseBlocks(name, content, certificateBlock, "certificate", x509.ParseCertificate)
+}
+
+// parseBlocks rejects a damaged block, which pem.Decode would skip. noun names a block in errors.
+func parseBlocks[Block any](name string, content []byte, blockType, noun string, parse func([]byte) (Block, error)) (parsed []Block, err error) {
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != certificateBlock {
-			return nil, fmt.Errorf("%s has a PEM block of type=%q, expected %q", name, block.Type, certificateBlock)
+		if block.Type != blockType {
+			return nil, fmt.Errorf("%s has a PEM block of type=%q, expected %q", name, block.Type, blockType)
 		}
-		certificate, err := x509.ParseCertificate(block.Bytes)
+		next, err := parse(block.Bytes)
 		if err != nil {
-			return nil, fmt.Errorf("%s: certificate_index=%d: %w", name, len(certificates), err)
+			return nil, fmt.Errorf("%s: %s_index=%d: %w", name, noun, len(parsed), err)
 		}
-		certificates = append(certificates, certificate)
+		parsed = append(parsed, next)
 	}
-	if blockCount := bytes.Count(content, []byte("-----BEGIN")); len(certificates) < blockCount {
-		return nil, fmt.Errorf("%s has a truncated or damaged PEM block: certificate_count=%d, block_count=%d", name, len(certificates), blockCount)
+	if blockCount := bytes.Count(content, []byte("-----BEGIN")); len(parsed) < blockCount {
+		return nil, fmt.Errorf("%s has a truncated or damaged PEM block: %s_count=%d, block_count=%d", name, noun, len(parsed), blockCount)
 	}
-	if len(certificates) == 0 {
-		return nil, fmt.Errorf("%s has no certificate; it must be PEM text in ASCII or UTF-8", name)
+	if len(parsed) == 0 {
+		return nil, fmt.Errorf("%s has no %s; it must be PEM text in ASCII or UTF-8", name, noun)
 	}
-	return certificates, nil
+	return parsed, nil
 }
 
 type outputFile struct {

@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 )
 
 // newConfig returns the settings that both sides share. The peer needs peerRole.
-func newConfig(peerRole Role, protocols []string) *tls.Config {
+func (c *Credentials) newConfig(peerRole Role, protocols []string) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		NextProtos: protocols,
@@ -21,7 +22,7 @@ func newConfig(peerRole Role, protocols []string) *tls.Config {
 		// Small first records suit a browser, and cost a system call each.
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := requireRole(state.PeerCertificates[0], peerRole); err != nil {
+			if err := cmp.Or(requireRole(state.PeerCertificates[0], peerRole), c.newRevocationCheck(state.PeerCertificates)()); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			return nil
@@ -31,14 +32,14 @@ func newConfig(peerRole Role, protocols []string) *tls.Config {
 
 // NewServerConfig accepts any role, and the ALPN protocols. It does not follow later reloads.
 func (c *Credentials) NewServerConfig(protocols ...string) *tls.Config {
-	current, config := c.current.Load(), newConfig(RoleReader, protocols)
+	current, config := c.current.Load(), c.newConfig(RoleMonitor, protocols)
 	config.Certificates, config.ClientCAs, config.ClientAuth = []tls.Certificate{current.pair}, current.authorityPool, tls.RequireAndVerifyClientCert
 	return config
 }
 
 // NewClientConfig accepts only a node as the server. It does not follow later reloads.
 func (c *Credentials) NewClientConfig() *tls.Config {
-	current, config := c.current.Load(), newConfig(RoleNode, nil)
+	current, config := c.current.Load(), c.newConfig(RoleNode, nil)
 	config.RootCAs = current.authorityPool
 	// With Certificates, crypto/tls withholds a certificate of another CA, and the
 	// server would report a missing one.
@@ -56,16 +57,15 @@ func BindConfig(config *tls.Config, address, protocol string) *tls.Config {
 	return config
 }
 
-// Accept is tlsconn.Accept, and also returns the client's role.
-func (c *Credentials) Accept(ctx context.Context, connection *net.TCPConn, prefix []byte, protocols []string) (*tlsconn.Conn, Role, error) {
+// Accept is tlsconn.Accept for a client with any role.
+func (c *Credentials) Accept(ctx context.Context, connection *net.TCPConn, prefix []byte, protocols []string) (*tlsconn.Conn, error) {
 	secured, err := tlsconn.Accept(ctx, connection, prefix, c.NewServerConfig(protocols...))
 	if err != nil {
-		return nil, RoleNone, err
+		return nil, err
 	}
 	state := secured.ConnectionState()
 	secured.CheckPeer = c.NewPeerCheck(&state)
-	role, err := GetRole(state.PeerCertificates[0])
-	return secured, role, err
+	return secured, nil
 }
 
 // Connect is tlsconn.Connect to the node at address.
@@ -80,12 +80,13 @@ func (c *Credentials) Connect(ctx context.Context, connection *net.TCPConn, addr
 }
 
 // NewPeerCheck returns a function that fails once the verified peer's certificate
-// has expired or its CA is no longer trusted. Without it, an open connection
+// has expired or was revoked, or its CA is no longer trusted. Without it, an open connection
 // would keep its access for ever. It verifies no signature, so it can run per frame.
 // With nil Credentials it checks only the expiry.
 func (c *Credentials) NewPeerCheck(state *tls.ConnectionState) func() error {
 	chain := state.VerifiedChains[0]
 	subject, root, expiresAt := chain[0].Subject, chain[len(chain)-1], findExpiry(chain)
+	checkRevocation := c.newRevocationCheck(chain)
 	return func() error {
 		if time.Now().After(expiresAt) {
 			return fmt.Errorf("the certificate of subject=%q expired at not_after=%s", subject, expiresAt.Format(time.RFC3339))
@@ -93,6 +94,6 @@ func (c *Credentials) NewPeerCheck(state *tls.ConnectionState) func() error {
 		if c != nil && !slices.ContainsFunc(c.ListAuthorities(), root.Equal) {
 			return fmt.Errorf("the CA of subject=%q was removed from %s", subject, CAFile)
 		}
-		return nil
+		return checkRevocation()
 	}
 }

@@ -13,6 +13,7 @@ type Role uint8
 // The zero value permits nothing, so a forgotten assignment denies access.
 const (
 	RoleNone Role = iota
+	RoleMonitor
 	RoleReader
 	RoleWriter
 	RoleAdmin
@@ -22,7 +23,7 @@ const (
 // rolePrefix keeps a department called "admin" in a company's CA from being a role.
 const rolePrefix = "parakv-"
 
-var roleNames = [...]string{"none", "reader", "writer", "admin", "node"}
+var roleNames = [...]string{"none", "monitor", "reader", "writer", "admin", "node"}
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -30,7 +31,7 @@ func (r Role) String() string { return roleNames[r] }
 func ParseRole(name string) (Role, error) {
 	index := slices.Index(roleNames[:], name)
 	if index <= int(RoleNone) {
-		return RoleNone, fmt.Errorf("role=%q must be one of %q", name, roleNames[RoleReader:])
+		return RoleNone, fmt.Errorf("role=%q must be one of %q", name, roleNames[RoleMonitor:])
 	}
 	return Role(index), nil
 }

@@ -46,8 +46,10 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// Write closes the connection if CheckPeer fails, because gRPC ends a connection only after a failed read.
 func (c *Conn) Write(data []byte) (int, error) {
 	if err := c.checkPeer(); err != nil {
+		c.Close()
 		return 0, err
 	}
 	return c.Conn.Write(data)

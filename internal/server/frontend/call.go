@@ -10,7 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -45,14 +47,18 @@ func WaitForCallback[Result any](ctx context.Context, b *Backend, start func(cal
 	return result, err
 }
 
-// executeRequest submits a request with the timeout of ctx, and waits for its response. It sets RequestBytes, Client, Connection and Caller.
+// executeRequest authorizes a request, submits it with the timeout of ctx, and waits for its response. The submission needs only Request.
 func (b *Backend) executeRequest(ctx context.Context, submission *node.Submission) (*parakvv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
 	submission.Request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
 	submission.RequestBytes, submission.Connection = submission.Request.SizeVT(), &getConnection(ctx).activity
-	submission.Client = identifyClient(ctx)
+	caller := access.GetCaller(ctx)
+	submission.Client, submission.IsFromWriter = identifyClient(ctx), caller.Role >= certs.RoleWriter
+	if submission.Rejection == nil {
+		submission.Rejection = caller.AuthorizeRequest(submission.Request)
+	}
 	b.node.RecordActivity(submission.Connection)
 	response, err := WaitForCallback(ctx, b, func(respond func(*parakvv1.Response)) {
 		submission.Caller = coordinator.Respond(func(response *parakvv1.Response) {
@@ -67,7 +73,7 @@ func (b *Backend) executeRequest(ctx context.Context, submission *node.Submissio
 		return nil, err
 	}
 	if failure := response.GetError(); failure != nil {
-		return nil, ConvertError(failure)
+		return nil, ConvertError(caller.RedactError(failure))
 	}
 	if coordinator.HasRows(response) {
 		if failure := getConnection(ctx).account.budget.admitRows(response.SizeVT()); failure != nil {

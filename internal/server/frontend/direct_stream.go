@@ -11,8 +11,8 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -79,7 +79,7 @@ func (u *unflushedStreams) flushStreams() {
 }
 
 // ServeDirectStream returns when the stream on connection has ended.
-func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
+func (f *Frontend) ServeDirectStream(connection net.Conn, caller *access.Caller) {
 	f.directStreamCount.Add(1)
 	defer f.directStreamCount.Add(-1)
 	b, err := f.GetBackend()
@@ -99,7 +99,7 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, role certs.Role) {
 	stream.account = f.openBufferAccount(connection.RemoteAddr(), stream.socket.End)
 	defer stream.account.close()
 	stream.client = coordinator.NewClient("", connection.RemoteAddr().String())
-	if release, err := stream.open(f, b, role, stream.scheduleFlush); err == nil {
+	if release, err := stream.open(f, b, caller, stream.scheduleFlush); err == nil {
 		defer release()
 		defer stream.rollBackOpenTransactions()
 		stream.socket.Start(stream)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
 )
 
@@ -32,8 +33,8 @@ func (f *Frontend) NewGRPCServer(interceptCall grpc.UnaryServerInterceptor) *grp
 		grpc.Creds(accountingCredentials{listener.AcceptedCredentials{TransportCredentials: insecure.NewCredentials()}, f}),
 		grpc.InTapHandle(f.startCall),
 		grpc.StatsHandler(inputObserver{}),
-		grpc.ChainUnaryInterceptor(accountUnaryResponse, interceptCall),
-		grpc.StreamInterceptor(accountStreamResponses),
+		grpc.ChainUnaryInterceptor(accountUnaryResponse, access.InterceptUnaryCall, interceptCall),
+		grpc.ChainStreamInterceptor(accountStreamResponses, access.InterceptStream),
 		grpc.ForceServerCodecV2(newMessageCodec()),
 		grpc.MaxRecvMsgSize(parakvv1.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),

@@ -10,7 +10,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/node"
-	"github.com/lemonfield-pay/parakv/internal/server/listener"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 )
 
 // Multiplex uses two goroutines: one submits requests, and the handler's own
@@ -21,7 +21,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 		return err
 	}
 	requests, senderWakeup := &requestStream{readingLoop: node.AnyLoop, account: getConnection(stream.Context()).account}, newWakeup()
-	release, err := requests.open(s.frontend, b, listener.GetCallerRole(stream.Context()), senderWakeup.notify)
+	release, err := requests.open(s.frontend, b, access.GetCaller(stream.Context()), senderWakeup.notify)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -48,7 +49,7 @@ var (
 type requestStream struct {
 	backend *Backend
 	metrics *metrics.Set
-	role    certs.Role
+	caller  access.Caller
 	// account counts unsentBytes until the stream fails.
 	account *bufferAccount
 	id      coordinator.StreamID
@@ -90,7 +91,7 @@ type requestStream struct {
 }
 
 // open ties the stream to the node and the Frontend. The caller must call release.
-func (r *requestStream) open(f *Frontend, b *Backend, role certs.Role, wakeSender func()) (release func(), err error) {
+func (r *requestStream) open(f *Frontend, b *Backend, caller *access.Caller, wakeSender func()) (release func(), err error) {
 	if !b.node.IsReady() {
 		// The cluster time in a frame would be wrong.
 		return nil, ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node_id=%d has not set its clock from a peer yet", b.node.GetID()))
@@ -98,7 +99,7 @@ func (r *requestStream) open(f *Frontend, b *Backend, role certs.Role, wakeSende
 	if b.node.IsIsolated() {
 		return nil, errIsolated
 	}
-	r.backend, r.role, r.wakeSender, r.transactions, r.capacityFreed.L = b, role, wakeSender, openTransactions{}, &r.mutex
+	r.backend, r.caller, r.wakeSender, r.transactions, r.capacityFreed.L = b, *caller, wakeSender, openTransactions{}, &r.mutex
 	r.id, r.metrics, r.pinged = coordinator.StreamID(lastStreamID.Add(1)), f.Metrics, newWakeup()
 	b.node.RecordActivity(&r.activity)
 	stopFailing := context.AfterFunc(b.ctx, func() { r.fail(errNodeStopped) })
@@ -222,6 +223,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 		acceptedCount++
 		request.stream, request.submission.Stream = r, r.id
 		request.submission.Rejection = r.admitRequest(&request.message)
+		request.submission.IsFromWriter = r.caller.Role >= certs.RoleWriter
 		request.submission.Client, request.submission.Connection = r.client, &r.activity
 		r.activeRequestCount++
 		r.activeRequestBytes += request.submission.RequestBytes
@@ -231,7 +233,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 
 // admitRequest requires mutex. It returns the rejection of request, or nil.
 func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error {
-	switch step, denial := request.GetStep(), authorizeRequest(r.role, request); {
+	switch step, denial := request.GetStep(), r.caller.AuthorizeRequest(request); {
 	case denial != nil:
 		return denial
 	case r.closeCause != nil:

@@ -57,6 +57,11 @@ func (r *streamRequest) Respond(response *parakvv1.Response) {
 	if step := r.message.GetStep(); step != nil && (isFinalStep(step) || response.GetError() != nil) {
 		endedID = step.TransactionId
 	}
+	if failure := response.GetError(); failure != nil {
+		if redacted := r.stream.caller.RedactError(failure); redacted != failure {
+			response = makeErrorResponse(response.RequestId, redacted)
+		}
+	}
 	r.stream.queueResponse(response, r.submission.RequestBytes, endedID)
 }
 

@@ -10,15 +10,17 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 )
 
-// readerPaths are the HTTP paths that need less than the admin role.
-var readerPaths = []string{"/metrics", "/healthz", "/readyz"}
+// monitorPaths are the HTTP paths that need less than the admin role.
+var monitorPaths = []string{"/metrics", "/healthz", "/readyz"}
 
 // HTTPAccess decides which HTTP requests a node serves.
 type HTTPAccess struct {
 	// Credentials is nil without TLS.
 	Credentials *certs.Credentials
+	Policy      *access.Policy
 	// RequiresTLS is --http-tls, and IsInsecure is --insecure.
 	RequiresTLS, IsInsecure bool
 }
@@ -26,7 +28,7 @@ type HTTPAccess struct {
 // ProtectHTTP returns the listener and the handler with which to serve handler.
 func (a HTTPAccess) ProtectHTTP(listener net.Listener, handler http.Handler) (net.Listener, http.Handler) {
 	if a.Credentials != nil && !a.RequiresTLS {
-		handler = guardHandler(handler, checkReaderPath)
+		handler = guardHandler(handler, a.checkMonitorPath)
 	}
 	switch {
 	case a.RequiresTLS:
@@ -51,27 +53,30 @@ func guardHandler(handler http.Handler, check func(*http.Request) error) http.Ha
 }
 
 func (a HTTPAccess) authorizeHTTPRequest(request *http.Request) error {
-	role, err := certs.GetRole(request.TLS.PeerCertificates[0])
-	if err != nil {
-		return err
+	caller, required := a.Policy.IdentifyCaller(request.TLS.PeerCertificates[0], request.RemoteAddr), certs.RoleAdmin
+	if slices.Contains(monitorPaths, request.URL.Path) {
+		required = certs.RoleMonitor
 	}
-	required := certs.RoleAdmin
-	if slices.Contains(readerPaths, request.URL.Path) {
-		required = certs.RoleReader
-	}
-	if failure := CheckRole(role, required, "this path"); failure != nil {
+	action := fmt.Sprintf("path=%.100q", request.URL.Path)
+	if failure := caller.CheckRole(required, action); failure != nil {
 		return errors.New(failure.Message)
 	}
-	return a.Credentials.NewPeerCheck(request.TLS)()
+	err := a.Credentials.NewPeerCheck(request.TLS)()
+	if err != nil {
+		caller.RecordDenial(action, err.Error())
+	}
+	return err
 }
 
-// checkReaderPath limits a request without a certificate to readerPaths. The
+// checkMonitorPath limits a request without a certificate to monitorPaths. The
 // status page shows keys, and a goroutine profile shows function arguments.
-func checkReaderPath(request *http.Request) error {
-	if !slices.Contains(readerPaths, request.URL.Path) {
-		return fmt.Errorf("path=%.200q needs a certificate with role=%v; start the node with --http-tls, or use `parakv status`", request.URL.Path, certs.RoleAdmin)
+func (a HTTPAccess) checkMonitorPath(request *http.Request) error {
+	if slices.Contains(monitorPaths, request.URL.Path) {
+		return nil
 	}
-	return nil
+	err := fmt.Errorf("path=%.200q needs a certificate with role=%v; start the node with --http-tls, or use `parakv status`", request.URL.Path, certs.RoleAdmin)
+	a.Policy.RecordRefusedConnection(request.RemoteAddr, err)
+	return err
 }
 
 // checkLoopbackHost keeps a web page, whose own DNS name may resolve to loopback,

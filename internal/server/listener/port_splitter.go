@@ -15,6 +15,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 )
 
 const (
@@ -39,7 +40,7 @@ type Route struct {
 	// IsClient is false for a peer. Its poller adopts a duplicate of the descriptor
 	// after the handshake, so an eviction then only frees the slot in the ConnectionTable.
 	IsClient bool
-	Serve    func(net.Conn, certs.Role)
+	Serve    func(net.Conn, *access.Caller)
 }
 
 // PortSplitter authenticates each connection and passes one with a known protocol
@@ -51,6 +52,7 @@ type PortSplitter struct {
 	routes map[string]Route
 	// credentials is nil without TLS.
 	credentials *certs.Credentials
+	policy      *access.Policy
 	logger      *slog.Logger
 	accepted    chan net.Conn
 	closed      chan struct{}
@@ -62,8 +64,11 @@ type PortSplitter struct {
 }
 
 // NewPortSplitter returns the listener of the connections of socket that match none of routes.
-func NewPortSplitter(socket *net.TCPListener, table *ConnectionTable, routes map[string]Route, credentials *certs.Credentials, logger *slog.Logger) *PortSplitter {
-	return &PortSplitter{socket: trackedListener{socket, table}, routes: routes, credentials: credentials, logger: logger, accepted: make(chan net.Conn), closed: make(chan struct{})}
+func NewPortSplitter(socket *net.TCPListener, table *ConnectionTable, routes map[string]Route, credentials *certs.Credentials, policy *access.Policy, logger *slog.Logger) *PortSplitter {
+	return &PortSplitter{
+		socket: trackedListener{socket, table}, routes: routes, credentials: credentials, policy: policy, logger: logger,
+		accepted: make(chan net.Conn), closed: make(chan struct{}),
+	}
 }
 
 // AcceptConnections returns when the socket is closed.
@@ -91,17 +96,20 @@ func (p *PortSplitter) routeConnection(socket *trackedConnection) {
 	}
 	connection, protocol, err := p.authenticate(socket, preface)
 	if err := errors.Join(err, socket.SetDeadline(time.Time{})); err != nil {
+		if !isDisconnection(err) {
+			p.policy.RecordRefusedConnection(socket.RemoteAddr().String(), err)
+		}
 		p.rejectConnection(socket, err)
 		return
 	}
 	if route, found := p.routes[protocol]; found {
-		if failure := CheckRole(connection.role, route.RequiredRole, "protocol="+protocol); failure != nil {
+		if failure := connection.caller.CheckRole(route.RequiredRole, "protocol="+protocol); failure != nil {
 			p.rejectConnection(socket, errors.New(failure.Message))
 			return
 		}
 		defer socket.Close()
 		if !route.IsClient || socket.admitClient() == nil {
-			route.Serve(connection.Conn, connection.role)
+			route.Serve(connection.Conn, &connection.caller)
 		}
 		return
 	}
@@ -113,29 +121,42 @@ func (p *PortSplitter) routeConnection(socket *trackedConnection) {
 }
 
 func (p *PortSplitter) authenticate(socket *trackedConnection, preface []byte) (connection *acceptedConnection, protocol string, err error) {
+	address := socket.RemoteAddr().String()
 	if p.credentials == nil {
-		return &acceptedConnection{Conn: socket.TCPConn, socket: socket, role: certs.RoleNode, unread: preface}, string(preface), nil
+		return &acceptedConnection{Conn: socket.TCPConn, socket: socket, caller: p.policy.IdentifyCaller(nil, address), unread: preface}, string(preface), nil
 	}
 	if preface[0] != tlsHandshakeRecord {
 		_, err := io.WriteString(socket, certs.PlaintextRejection)
 		return nil, "", errors.Join(errors.New("the client does not use TLS"), err)
 	}
-	secured, role, err := p.credentials.Accept(context.Background(), socket.TCPConn, preface, slices.AppendSeq([]string{grpcProtocol}, maps.Keys(p.routes)))
+	secured, err := p.credentials.Accept(context.Background(), socket.TCPConn, preface, slices.AppendSeq([]string{grpcProtocol}, maps.Keys(p.routes)))
 	if err != nil {
 		return nil, "", err
 	}
-	return &acceptedConnection{Conn: secured, socket: socket, role: role}, secured.ConnectionState().NegotiatedProtocol, nil
+	state, checkPeer := secured.ConnectionState(), secured.CheckPeer
+	accepted := &acceptedConnection{Conn: secured, socket: socket, caller: p.policy.IdentifyCaller(state.PeerCertificates[0], address)}
+	secured.CheckPeer = func() error {
+		err := checkPeer()
+		if err != nil {
+			accepted.caller.RecordDenial("an open connection", err.Error())
+		}
+		return err
+	}
+	return accepted, state.NegotiatedProtocol, nil
+}
+
+// isDisconnection reports whether the client left, as a command does that got its response from
+// another node, or whether the ConnectionTable has evicted the connection and logged that.
+func isDisconnection(cause error) bool {
+	return errors.Is(cause, net.ErrClosed) || errors.Is(cause, io.EOF) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE)
 }
 
 // rejectConnection discards what the client still sends. A close with unread
 // bytes would reset the connection, and the client could miss the alert.
 func (p *PortSplitter) rejectConnection(socket *trackedConnection, cause error) {
 	defer socket.Close()
-	if errors.Is(cause, net.ErrClosed) {
-		return // The ConnectionTable has logged the eviction.
-	}
-	if errors.Is(cause, io.EOF) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE) {
-		return // The client left, as a command does that got its response from another node.
+	if isDisconnection(cause) {
+		return
 	}
 	if p.isLogPaused.Swap(true) {
 		p.unloggedRejectionCount.Add(1)
@@ -167,12 +188,11 @@ func (p *PortSplitter) Close() error {
 // Addr implements net.Listener.
 func (p *PortSplitter) Addr() net.Addr { return p.socket.Addr() }
 
-// acceptedConnection is an authenticated connection. Without TLS, every client
-// has the highest role.
+// acceptedConnection is an authenticated connection.
 type acceptedConnection struct {
 	net.Conn
 	socket *trackedConnection
-	role   certs.Role
+	caller access.Caller
 	// unread holds the bytes that routeConnection consumed. Read returns them first.
 	unread []byte
 }

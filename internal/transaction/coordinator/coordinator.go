@@ -134,14 +134,10 @@ func (c *Coordinator) Submit(request *parakvv1.Request, requestBytes int, transa
 }
 
 // Reject fails a request that may not run. If it has a transactionID, that transaction
-// aborts, because it must not commit without one of its steps. After a denied step, the step numbers prevent that.
+// aborts, because it must not commit without one of its steps.
 func (c *Coordinator) Reject(transactionID []byte, failure *parakvv1.Error, deadline time.Duration, respond Respond) {
 	if len(transactionID) == 0 {
 		respond.fail(failure)
-		return
-	}
-	if failure.Reason == parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED {
-		respond.fail(c.denyRequest(transactionID, failure))
 		return
 	}
 	s := &step{rejection: failure, deadline: deadline, caller: respond}

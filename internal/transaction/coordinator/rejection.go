@@ -116,12 +116,13 @@ func (c *Coordinator) closeID(meta *command.Transaction) (isAborted bool) {
 	return status == idUnused || status == idAborted
 }
 
-// denyRequest returns the error for a caller whose role may neither write nor abort a running transaction.
-func (c *Coordinator) denyRequest(encodedID []byte, denial *parakvv1.Error) *parakvv1.Error {
-	if meta, failure := c.parseTransactionID(encodedID); failure == nil && c.closeID(&meta) {
-		return denial
+// Deny is Reject for a caller whose role may neither write nor abort a running transaction. A denied
+// step leaves a gap in the step numbers, so its transaction cannot commit without it.
+func (c *Coordinator) Deny(encodedID []byte, denial *parakvv1.Error, respond Respond) {
+	if meta, failure := c.parseTransactionID(encodedID); failure != nil || !c.closeID(&meta) {
+		denial = MakeAmbiguous(denial, encodedID)
 	}
-	return MakeAmbiguous(denial, encodedID)
+	respond.fail(denial)
 }
 
 // MakeAmbiguous returns the error for a request that was rejected with failure, by a

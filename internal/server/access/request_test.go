@@ -1,4 +1,4 @@
-package frontend
+package access
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ func TestRequestWithRestoreIDNeedsTheAdminRole(t *testing.T) {
 	} {
 		request.RestoreId = 7
 		for role, isDenied := range map[certs.Role]bool{certs.RoleReader: true, certs.RoleWriter: true, certs.RoleAdmin: false} {
-			if failure := authorizeRequest(role, request); (failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED) != isDenied {
+			if failure := (&Caller{Role: role}).AuthorizeRequest(request); (failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED) != isDenied {
 				t.Errorf("role=%v body=%T has failure=%v, expected is_denied=%v", role, request.Body, failure, isDenied)
 			}
 		}

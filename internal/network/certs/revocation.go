@@ -1,0 +1,131 @@
+package certs
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const revocationBlock = "X509 CRL"
+
+// certificateID is unique among the certificates of all CAs.
+type certificateID struct{ issuer, serial string }
+
+func getCertificateID(certificate *x509.Certificate) certificateID {
+	return certificateID{string(certificate.RawIssuer), FormatSerial(certificate.SerialNumber)}
+}
+
+// FormatSerial returns a serial number as `openssl x509 -serial` prints it.
+func FormatSerial(serial *big.Int) string { return fmt.Sprintf("%X", serial.Bytes()) }
+
+// parseRevocationLists checks no signature, because whoever can write RevocationFile can also replace
+// CAFile. It checks no date either, because an outdated list must still revoke.
+func parseRevocationLists(content []byte) ([]*x509.RevocationList, error) {
+	return parseBlocks(RevocationFile, content, revocationBlock, "revocation_list", x509.ParseRevocationList)
+}
+
+func parseRevokedIDs(content []byte) (map[certificateID]bool, error) {
+	lists, err := parseRevocationLists(content)
+	revokedIDs := map[certificateID]bool{}
+	for _, list := range lists {
+		for _, entry := range list.RevokedCertificateEntries {
+			revokedIDs[certificateID{string(list.RawIssuer), FormatSerial(entry.SerialNumber)}] = true
+		}
+	}
+	return revokedIDs, err
+}
+
+// newRevocationCheck returns a function that fails once the current RevocationFile lists a certificate of chain.
+func (c *Credentials) newRevocationCheck(chain []*x509.Certificate) func() error {
+	ids := make([]certificateID, len(chain))
+	for index, certificate := range chain {
+		ids[index] = getCertificateID(certificate)
+	}
+	return func() error {
+		if c == nil {
+			return nil
+		}
+		revokedIDs := c.current.Load().revokedIDs
+		for index, id := range ids {
+			if revokedIDs[id] {
+				return fmt.Errorf("the certificate of subject=%q with serial=%s is revoked in %s", chain[index].Subject, id.serial, RevocationFile)
+			}
+		}
+		return nil
+	}
+}
+
+// CheckOwnRevocation fails if the identity's RevocationFile lists its own certificate.
+func (c *Credentials) CheckOwnRevocation() error {
+	return c.newRevocationCheck([]*x509.Certificate{c.GetCertificate()})()
+}
+
+// GetRevocationFile returns the content of RevocationFile, or the empty string if there is none.
+func (c *Credentials) GetRevocationFile() string { return c.current.Load().files.revocations }
+
+// ReadSerial returns the serial number of the first certificate in a PEM file. The CA must have signed it.
+func (a *Authority) ReadSerial(path string) (*big.Int, error) {
+	content, err := readPEMFile(filepath.Dir(path), filepath.Base(path))
+	if err != nil {
+		return nil, err
+	}
+	chain, err := parseCertificates(path, content)
+	switch {
+	case err != nil:
+		return nil, err
+	case chain[0].Equal(a.Certificate):
+		return nil, fmt.Errorf("%s is the CA itself; rotate the CA instead", path)
+	case chain[0].CheckSignatureFrom(a.Certificate) != nil:
+		return nil, fmt.Errorf("%s has issuer=%q, expected %q", path, chain[0].Issuer, a.Certificate.Subject)
+	}
+	return chain[0].SerialNumber, nil
+}
+
+// RevokeCertificate adds serial to the CA's list in its RevocationFile, and keeps the lists of other CAs there.
+// It returns the number of the CA's revoked certificates. The caller excludes concurrent calls.
+func (a *Authority) RevokeCertificate(serial *big.Int) (revokedCount int, err error) {
+	var lists []*x509.RevocationList
+	content, err := readPEMFile(a.directory, RevocationFile)
+	if err == nil {
+		lists, err = parseRevocationLists(content)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return 0, err
+	}
+	var output []byte
+	template := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: time.Now().Add(-backdating), NextUpdate: a.Certificate.NotAfter}
+	for _, list := range lists {
+		if !bytes.Equal(list.RawIssuer, a.Certificate.RawSubject) {
+			output = append(output, pem.EncodeToMemory(&pem.Block{Type: revocationBlock, Bytes: list.Raw})...)
+			continue
+		}
+		template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, list.RevokedCertificateEntries...)
+		if list.Number != nil {
+			template.Number.Add(template.Number, list.Number)
+		}
+	}
+	if !slices.ContainsFunc(template.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool { return entry.SerialNumber.Cmp(serial) == 0 }) {
+		template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: time.Now()})
+	}
+	// A CA of an earlier release lacks the key usage that crypto/x509 requires.
+	issuer := *a.Certificate
+	issuer.KeyUsage |= x509.KeyUsageCRLSign
+	encoded, err := x509.CreateRevocationList(rand.Reader, template, &issuer, a.key.(crypto.Signer))
+	if err != nil {
+		return 0, err
+	}
+	output = append(output, pem.EncodeToMemory(&pem.Block{Type: revocationBlock, Bytes: encoded})...)
+	if len(output) > maxFileBytes {
+		return 0, fmt.Errorf("%s would exceed max_file_bytes=%d; rotate the CA instead", RevocationFile, maxFileBytes)
+	}
+	return len(template.RevokedCertificateEntries), writeFiles(a.directory, true, outputFile{RevocationFile, output, certificateMode})
+}
