@@ -31,6 +31,9 @@ var operationBufferPool = sync.Pool{New: func() any { return &operationBuffer{} 
 
 // validateOperations also adds operations to size.
 func validateOperations(operations []Operation, size *parakvv1.TransactionSize) error {
+	if failure := size.CheckAddedCount(len(operations)); failure != nil {
+		return convertError(failure)
+	}
 	var message parakvv1.Operation
 	for index := range operations {
 		operation := &operations[index]

@@ -38,7 +38,8 @@ for architecture in amd64 arm64; do
   name=parakv-$version-linux-$architecture
   content=$work_directory/$name
   go build -trimpath -buildvcs=true -o "$content/parakv" ./cmd/parakv
-  cp -R LICENSE README.md CHANGELOG.md deploy docs "$content"
+  # The manual links to the journal and to source files.
+  git archive HEAD -- . ':!*/testdata/*' | tar --extract --no-same-permissions --directory "$content"
   copy_licenses "$content/licenses"
   tar --create --directory "$work_directory" --sort=name --mtime="$commit_time" --owner=0 --group=0 --numeric-owner "$name" |
     gzip --no-name >"$output_directory/$name.tar.gz"

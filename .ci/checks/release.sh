@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Builds the release archive of the last commit, and checks its binary and the systemd unit.
+# Builds the release archive of the last commit, and checks its binary, its links and the systemd unit.
 set -euo pipefail
 
 release_directory=$CI_WORK_DIRECTORY/release
 scripts/build-release.sh "$release_directory"
 (cd "$release_directory" && sha256sum --check SHA256SUMS && tar --extract --strip-components=1 --file parakv-*-linux-"$(go env GOARCH)".tar.gz)
 "$release_directory/parakv" version
+go test -count=1 ./internal/harness/linkcheck -root "$release_directory"
 "$release_directory/parakv" completion bash >"$CI_WORK_DIRECTORY/completion.bash"
 bash -n "$CI_WORK_DIRECTORY/completion.bash"
 

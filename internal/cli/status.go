@@ -113,6 +113,9 @@ func printStatusSummary(table io.Writer, report *clusterstatus.Report) {
 	fmt.Fprintf(table, "Ranges:\t%d in %d groups, %d unavailable, %d under-replicated\n",
 		report.RangeCount, report.GroupCount, report.UnleasedRangeCount, report.UnderReplicatedRangeCount)
 	fmt.Fprintf(table, "Verification:\t%s\n", report.Verification)
+	if report.HistoryHoldCount > 0 {
+		fmt.Fprintf(table, "History holds:\t%d, of the last %v\n", report.HistoryHoldCount, time.Duration(report.HeldHistorySeconds)*time.Second)
+	}
 	fmt.Fprintf(table, "Locks:\t%d, and %d staging records\n", report.LockCount, report.StagingRecordCount)
 	fmt.Fprintf(table, "Recoveries:\t%d since the nodes started: %d committed, %d aborted\n",
 		report.Recoveries.CountAll(), report.Recoveries.CommittedCount, report.Recoveries.AbortedCount)

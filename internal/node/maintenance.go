@@ -206,3 +206,8 @@ func newRestoreError(clusterRestoreID, requestRestoreID uint64) *parakvv1.Error 
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 		"the cluster is closed until `parakv restore` has finished with backup_id=%016x, or `parakv promote` has opened it", clusterRestoreID)
 }
+
+// DescribeHistoryHolds is Directory.DescribeHistoryHolds for the cached directory and the present.
+func (n *Node) DescribeHistoryHolds() (holdCount int, maxAge time.Duration) {
+	return n.GetDirectory().DescribeHistoryHolds(n.clock.Peek(), n.liveness.GetClockStep())
+}

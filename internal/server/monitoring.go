@@ -49,6 +49,8 @@ func (s *monitoringService) SampleNode(ctx context.Context, request *parakvv1.Sa
 		versions := d.node.GetPeerVersions()
 		response.ActiveClusterVersion, response.MaxClusterVersion = uint32(versions.Min), uint32(versions.Max)
 		response.IsRestoring = layout.Maintenance.RestoreID != 0
+		holdCount, heldAge := d.node.DescribeHistoryHolds()
+		response.HistoryHoldCount, response.HeldHistoryMicroseconds = uint32(holdCount), uint64(heldAge.Microseconds())
 		response.PlacementState = placement.ConvertNodeState(layout.FindNode(d.node.GetID()).State)
 		transactions, err := d.listTransactions(ctx, 0)
 		if err != nil {

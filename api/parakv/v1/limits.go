@@ -98,6 +98,11 @@ type TransactionSize struct {
 	byteCount  int
 }
 
+// CheckAddedCount checks the limit on operations before count more are added, so that its error has their total.
+func (s *TransactionSize) CheckAddedCount(count int) *Error {
+	return CheckLimit("write_count", s.writeCount+count, MaxWriteCount)
+}
+
 // AddOperation validates the operation and checks the transaction's limits.
 func (s *TransactionSize) AddOperation(operation *Operation) *Error {
 	index := s.writeCount

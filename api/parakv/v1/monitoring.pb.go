@@ -280,6 +280,9 @@ type SampleNodeResponse struct {
 	MaxClusterVersion    uint32 `protobuf:"varint,41,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// As in ListTransactionsResponse.
 	StalledCommitCount uint32 `protobuf:"varint,50,opt,name=stalled_commit_count,json=stalledCommitCount,proto3" json:"stalled_commit_count,omitempty"`
+	// The backups and exports that keep history readable, and the age of the oldest timestamp that one holds.
+	HistoryHoldCount        uint32 `protobuf:"varint,60,opt,name=history_hold_count,json=historyHoldCount,proto3" json:"history_hold_count,omitempty"`
+	HeldHistoryMicroseconds uint64 `protobuf:"varint,61,opt,name=held_history_microseconds,json=heldHistoryMicroseconds,proto3" json:"held_history_microseconds,omitempty"`
 	// These fields describe the window.
 	WindowEventCounts  map[string]uint64 `protobuf:"bytes,6,rep,name=window_event_counts,json=windowEventCounts,proto3" json:"window_event_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CommitLatencies    []*LatencyBucket  `protobuf:"bytes,7,rep,name=commit_latencies,json=commitLatencies,proto3" json:"commit_latencies,omitempty"`
@@ -476,6 +479,20 @@ func (x *SampleNodeResponse) GetMaxClusterVersion() uint32 {
 func (x *SampleNodeResponse) GetStalledCommitCount() uint32 {
 	if x != nil {
 		return x.StalledCommitCount
+	}
+	return 0
+}
+
+func (x *SampleNodeResponse) GetHistoryHoldCount() uint32 {
+	if x != nil {
+		return x.HistoryHoldCount
+	}
+	return 0
+}
+
+func (x *SampleNodeResponse) GetHeldHistoryMicroseconds() uint64 {
+	if x != nil {
+		return x.HeldHistoryMicroseconds
 	}
 	return 0
 }
@@ -1419,7 +1436,7 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x1aparakv/v1/monitoring.proto\x12\tparakv.v1\x1a\x15parakv/v1/admin.proto\x1a\x19parakv/v1/placement.proto\"D\n" +
 	"\x11SampleNodeRequest\x12/\n" +
-	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\x8d\f\n" +
+	"\x13window_microseconds\x18\x01 \x01(\x04R\x12windowMicroseconds\"\xf7\f\n" +
 	"\x12SampleNodeResponse\x128\n" +
 	"\x06status\x18\x01 \x01(\v2 .parakv.v1.GetNodeStatusResponseR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12(\n" +
@@ -1447,7 +1464,9 @@ const file_parakv_v1_monitoring_proto_rawDesc = "" +
 	"\x16is_awaiting_acceptance\x18\x1f \x01(\bR\x14isAwaitingAcceptance\x124\n" +
 	"\x16active_cluster_version\x18( \x01(\rR\x14activeClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18) \x01(\rR\x11maxClusterVersion\x120\n" +
-	"\x14stalled_commit_count\x182 \x01(\rR\x12stalledCommitCount\x12d\n" +
+	"\x14stalled_commit_count\x182 \x01(\rR\x12stalledCommitCount\x12,\n" +
+	"\x12history_hold_count\x18< \x01(\rR\x10historyHoldCount\x12:\n" +
+	"\x19held_history_microseconds\x18= \x01(\x04R\x17heldHistoryMicroseconds\x12d\n" +
 	"\x13window_event_counts\x18\x06 \x03(\v24.parakv.v1.SampleNodeResponse.WindowEventCountsEntryR\x11windowEventCounts\x12C\n" +
 	"\x10commit_latencies\x18\a \x03(\v2\x18.parakv.v1.LatencyBucketR\x0fcommitLatencies\x12I\n" +
 	"\x13consensus_latencies\x18\b \x03(\v2\x18.parakv.v1.LatencyBucketR\x12consensusLatencies\x12,\n" +

@@ -89,6 +89,20 @@ func (m *SampleNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldHistoryMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldHistoryMicroseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.HistoryHoldCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryHoldCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.StalledCommitCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledCommitCount))
 		i--
@@ -1424,6 +1438,12 @@ func (m *SampleNodeResponse) SizeVT() (n int) {
 	}
 	if m.StalledCommitCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledCommitCount))
+	}
+	if m.HistoryHoldCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryHoldCount))
+	}
+	if m.HeldHistoryMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldHistoryMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2979,6 +2999,44 @@ func (m *SampleNodeResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StalledCommitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryHoldCount", wireType)
+			}
+			m.HistoryHoldCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryHoldCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldHistoryMicroseconds", wireType)
+			}
+			m.HeldHistoryMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldHistoryMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6205,6 +6263,44 @@ func (m *SampleNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StalledCommitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryHoldCount", wireType)
+			}
+			m.HistoryHoldCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryHoldCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldHistoryMicroseconds", wireType)
+			}
+			m.HeldHistoryMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldHistoryMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,6 +40,9 @@ type Report struct {
 	LeaseCounts
 	// StalledCommitCount counts the commits that have had no response for over a second.
 	StalledCommitCount uint32 `json:"stalled_commit_count"`
+	// HistoryHoldCount counts the backups and exports that keep history readable, the oldest for HeldHistorySeconds so far.
+	HistoryHoldCount   uint32 `json:"history_hold_count"`
+	HeldHistorySeconds uint64 `json:"held_history_seconds"`
 	// DegradedGroups has the first of DegradedGroupCount groups, unavailable ones first.
 	DegradedGroupCount int     `json:"degraded_group_count"`
 	DegradedGroups     []Group `json:"degraded_groups"`

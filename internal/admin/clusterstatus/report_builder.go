@@ -124,6 +124,8 @@ func (b *reportBuilder) addSample(response *parakvv1.SampleNodeResponse) {
 	status := response.Status
 	b.addStatus(status)
 	b.upNodeIDs[status.NodeId] = true
+	b.HistoryHoldCount = max(b.HistoryHoldCount, response.HistoryHoldCount)
+	b.HeldHistorySeconds = max(b.HeldHistorySeconds, response.HeldHistoryMicroseconds/1e6)
 	b.StalledCommitCount += response.StalledCommitCount
 	b.isRestoring = b.isRestoring || response.IsRestoring
 	if response.IsAwaitingAcceptance {

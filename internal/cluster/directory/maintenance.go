@@ -97,6 +97,16 @@ func (d *Directory) GetHistoryHorizon(now hlc.Timestamp, step hlc.Step) hlc.Time
 	return max(horizon, d.Maintenance.HistoryStart)
 }
 
+// DescribeHistoryHolds returns the number of unexpired holds, and the age of the oldest timestamp among them.
+func (d *Directory) DescribeHistoryHolds(now hlc.Timestamp, step hlc.Step) (holdCount int, maxAge time.Duration) {
+	for _, hold := range d.Maintenance.HistoryHolds {
+		if !hold.isExpired(now, step) {
+			holdCount, maxAge = holdCount+1, max(maxAge, now.Sub(hold.Timestamp))
+		}
+	}
+	return holdCount, maxAge
+}
+
 // GetOutcomeHorizon returns the lowest deadline whose outcome must be stored at now.
 func (d *Directory) GetOutcomeHorizon(now hlc.Timestamp) hlc.Timestamp {
 	return subtractRetention(now, d.Settings.OutcomeRetention)

@@ -246,6 +246,10 @@ func (t *transaction) finishStep(s *step) {
 // applyOperations folds operations into the writes. It aborts and returns false
 // if one is invalid or cannot succeed.
 func (t *transaction) applyOperations(operations []*parakvv1.Operation) bool {
+	if failure := t.size.CheckAddedCount(len(operations)); failure != nil {
+		t.abort(failure)
+		return false
+	}
 	for _, operation := range operations {
 		if failure := t.size.AddOperation(operation); failure != nil {
 			t.abort(failure)

@@ -1,7 +1,7 @@
 // Package sstwriter writes tables that Pebble ingests, in its format with row blocks.
 //
 // It encodes and compresses the data blocks itself, because Pebble's writer takes several times as
-// long per row (journal/table-writer.md). Pebble's packages encode the other blocks. A test
+// long per row (journal/own-compression-paths.md). Pebble's packages encode the other blocks. A test
 // compares the data blocks, the filter and the properties with those of Pebble's writer.
 //
 // A Writer is used by one goroutine at a time.
