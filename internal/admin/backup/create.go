@@ -130,30 +130,30 @@ func (c *creation) startBackup(ctx context.Context) (Identity, error) {
 			return Identity{}, fmt.Errorf("the location is not empty: it has file=%q and no %s", name, manifestName)
 		}
 	}
-	timestamp, err := c.chooseTimestamp(ctx)
+	timestamp, err := ChooseTimestamp(ctx, c.cluster, c.Timestamp)
 	return Identity{BackupID: c.newBackupID, ClusterID: ID(c.cluster.ID), SnapshotTimestamp: timestamp}, err
 }
 
-// chooseTimestamp refuses an unreadable Timestamp before the store is changed.
-func (c *creation) chooseTimestamp(ctx context.Context) (client.Timestamp, error) {
-	snapshot, err := c.cluster.DB.OpenSnapshot(ctx, nil)
+// ChooseTimestamp returns the present if requested is zero. It refuses an unreadable timestamp before the store is changed.
+func ChooseTimestamp(ctx context.Context, cluster *bulk.Cluster, requested client.Timestamp) (client.Timestamp, error) {
+	snapshot, err := cluster.DB.OpenSnapshot(ctx, nil)
 	if err != nil {
 		return 0, fmt.Errorf("open a snapshot: %w", err)
 	}
-	if c.Timestamp == 0 {
+	if requested == 0 {
 		return snapshot.GetTimestamp(), nil
 	}
-	if now := snapshot.GetTimestamp(); c.Timestamp > now {
-		return 0, fmt.Errorf("--at=%d is %v in the future, at cluster_time=%d", c.Timestamp, c.Timestamp.ToTime().Sub(now.ToTime()), now)
+	if now := snapshot.GetTimestamp(); requested > now {
+		return 0, fmt.Errorf("--at=%d is %v in the future, at cluster_time=%d", requested, requested.ToTime().Sub(now.ToTime()), now)
 	}
-	snapshot, err = c.cluster.DB.OpenSnapshotAt(c.Timestamp)
+	snapshot, err = cluster.DB.OpenSnapshotAt(requested)
 	if err == nil {
 		_, err = snapshot.Get(ctx, []byte{0})
 	}
 	if err != nil {
-		return 0, fmt.Errorf("read at --at=%d: %w", c.Timestamp, err)
+		return 0, fmt.Errorf("read at --at=%d: %w", requested, err)
 	}
-	return c.Timestamp, nil
+	return requested, nil
 }
 
 // writeParts writes the unfinished parts of this command, one after another.

@@ -58,7 +58,7 @@ func (s *Source) RestorePart(ctx context.Context, cluster *bulk.Cluster) (Restor
 	if target == targetOpen {
 		return result, s.compareOpenCluster(ctx, cluster)
 	}
-	watched, stopWatching := watchRestore(ctx, cluster, errSuperseded, s.hasEnded)
+	watched, stopWatching := cluster.WatchRestore(ctx, errSuperseded, s.hasEnded)
 	defer stopWatching()
 	result.UnfinishedParts, err = s.restoreIntoClosedCluster(ctx, watched, cluster.Config, target)
 	if err != nil {
@@ -84,7 +84,7 @@ func (s *Source) closeCluster(ctx context.Context, cluster *bulk.Cluster) (targe
 	target, scanStartedAt := targetStarted, time.Now()
 	if state.RestoreId == 0 {
 		// A cluster that is in use must not be closed, even for a moment.
-		watched, stopWatching := watchRestore(ctx, cluster, errClosedMeanwhile, s.isRunning)
+		watched, stopWatching := cluster.WatchRestore(ctx, errClosedMeanwhile, s.isRunning)
 		hasRows, err := checkForRows(watched, cluster, kv.Span{})
 		stopWatching()
 		switch {
@@ -139,10 +139,15 @@ func AbandonRestore(ctx context.Context, cluster *bulk.Cluster) (ID, error) {
 	return ID(state.RestoreId), cluster.SetRestore(ctx, state.RestoreId, false, 0)
 }
 
+// ConnectAsRestore returns a connection that a cluster admits while it is closed for restoreID.
+func ConnectAsRestore(ctx context.Context, config bulk.Config, restoreID ID) (*bulk.Cluster, error) {
+	config.Client.RestoreID, config.QueueDelay = uint64(restoreID), max(config.QueueDelay, closedQueueDelay)
+	return bulk.Connect(ctx, config)
+}
+
 // restoreIntoClosedCluster opens the cluster unless other parts are unfinished. watched ends with the restore.
 func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config bulk.Config, target targetState) (unfinishedParts []int, err error) {
-	config.Client.RestoreID, config.QueueDelay = uint64(s.BackupID), max(config.QueueDelay, closedQueueDelay)
-	cluster, err := bulk.Connect(watched, config)
+	cluster, err := ConnectAsRestore(watched, config, s.BackupID)
 	if err != nil {
 		return nil, err
 	}

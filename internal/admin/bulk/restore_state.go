@@ -10,6 +10,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
+const restorePollInterval = 250 * time.Millisecond
+
 // GetRestoreState returns the state that the system group has committed.
 func (c *Cluster) GetRestoreState(ctx context.Context) (state *parakvv1.GetRestoreResponse, err error) {
 	err = c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) (err error) {
@@ -82,4 +84,22 @@ func (c *Cluster) AdvanceRestore(ctx context.Context, request *parakvv1.AdvanceR
 		_, err := node.AdvanceRestore(ctx, request)
 		return err
 	})
+}
+
+// WatchRestore returns a context that ends with cause once another command has opened or closed the cluster, as hasChanged tells.
+// The nodes then reject the requests of this one, which the client would retry until its timeout.
+func (c *Cluster) WatchRestore(ctx context.Context, cause error, hasChanged func(*parakvv1.GetRestoreResponse) bool) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for timers.SleepFor(ctx, restorePollInterval) == nil {
+			if state, _ := c.GetRestoreState(ctx); hasChanged(state) {
+				cancel(cause)
+			}
+		}
+	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+	}
 }
