@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -96,7 +95,10 @@ func (s *placementService) SplitRanges(ctx context.Context, request *parakvv1.Sp
 	err := s.changeDirectory(ctx, func(n *node.Node, done func(error)) {
 		n.EditDirectory(split, func(current, _ *directory.Directory) bool {
 			response.RangeCount = uint32(len(current.Ranges))
-			return !slices.ContainsFunc(request.Keys, func(key []byte) bool { return !bytes.Equal(current.Ranges[current.FindRangeIndex(key)].Start, key) })
+			return !slices.ContainsFunc(request.Keys, func(key []byte) bool {
+				boundary := current.FindBoundary(key)
+				return boundary == nil || boundary.Origin != directory.BoundaryFixed
+			})
 		}, done)
 	})
 	if err != nil {

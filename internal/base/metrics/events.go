@@ -161,6 +161,7 @@ var (
 	HandoverAccepted  = defineEvent("handover_accepted")
 	HandoverCancelled = defineEvent("handover_cancelled")
 	HandoverWithdrawn = defineEvent("handover_withdrawn")
+	RangeMerged       = defineEvent("range_merged")
 	ReplicaFounded    = defineEvent("replica_founded")
 	RequestHeld       = defineEvent("request_held")
 	RequestMisrouted  = defineEvent("request_misrouted")

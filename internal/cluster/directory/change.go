@@ -18,7 +18,7 @@ const changePageBytes = 16 << 20
 
 // changeHeader precedes the fields of a directory whose Nodes, Groups and Ranges
 // are only those that differ from the previous version, unless isFull is set.
-// None of the three lists ever loses an element.
+// Nodes and Groups never lose an element, and a tombstone removes one of Ranges.
 type changeHeader struct {
 	version uint64
 	isFull  bool
@@ -51,19 +51,35 @@ func (d *Directory) EncodeChange(previous *Directory) []byte {
 	fields := *d
 	fields.Nodes = listChanged(previous.Nodes, d.Nodes, d.ActiveVersion, (*Node).Code)
 	fields.Groups = listChanged(previous.Groups, d.Groups, d.ActiveVersion, (*Group).Code)
-	fields.Ranges = nil
-	remaining := previous.Ranges
-	for _, r := range d.Ranges {
-		isKnownStart := len(remaining) > 0 && bytes.Equal(remaining[0].Start, r.Start)
-		if !isKnownStart || remaining[0].ID != r.ID || remaining[0].Group != r.Group {
-			fields.Ranges = append(fields.Ranges, r)
-		}
-		if isKnownStart {
-			remaining = remaining[1:]
-		}
-	}
+	fields.Ranges = listChangedRanges(previous.Ranges, d.Ranges)
 	return encodeChange(&fields, false)
 }
+
+// listChangedRanges returns the ranges of next that are new or differ, and a
+// tombstone for each start that only previous has.
+func listChangedRanges(previous, next []Range) (changed []Range) {
+	for len(previous) > 0 || len(next) > 0 {
+		order := len(next) - len(previous)
+		if len(previous) > 0 && len(next) > 0 {
+			order = bytes.Compare(previous[0].Start, next[0].Start)
+		}
+		if order < 0 {
+			changed = append(changed, Range{Start: previous[0].Start})
+		} else if order > 0 || previous[0].ID != next[0].ID || previous[0].Group != next[0].Group || previous[0].Origin != next[0].Origin {
+			changed = append(changed, next[0])
+		}
+		if order <= 0 {
+			previous = previous[1:]
+		}
+		if order >= 0 {
+			next = next[1:]
+		}
+	}
+	return changed
+}
+
+// isTombstone reports whether r is the entry of a change that removes the boundary at r.Start.
+func (r *Range) isTombstone() bool { return r.ID == 0 }
 
 // listChanged returns the items of next that are new or encode differently.
 func listChanged[T any](previous, next []T, version clusterversion.Version, codeItem func(*T, *codec.Codec)) []T {
@@ -115,7 +131,7 @@ func (d *Directory) ApplyChanges(changes [][]byte) (*Directory, error) {
 	if next.Version == d.Version {
 		return d, nil
 	}
-	next.Nodes, next.Groups, next.Ranges = nodes, groups, mergeRanges(ranges, changedRanges)
+	next.Nodes, next.Groups, next.Ranges = nodes, groups, applyRangeChanges(ranges, changedRanges)
 	if problem := next.describeInconsistency(); problem != "" {
 		return nil, fmt.Errorf("%w: directory version=%d: %s", codec.ErrMalformed, next.Version, problem)
 	}
@@ -134,8 +150,8 @@ func putItem[T any](items []T, index int, item T) []T {
 	return items
 }
 
-// mergeRanges adds changed to ranges. Of equal starts, the last in changed counts.
-func mergeRanges(ranges, changed []Range) []Range {
+// applyRangeChanges returns ranges after changed. Of equal starts, the last in changed counts.
+func applyRangeChanges(ranges, changed []Range) []Range {
 	if len(changed) == 0 {
 		return ranges
 	}
@@ -147,7 +163,11 @@ func mergeRanges(ranges, changed []Range) []Range {
 			continue
 		}
 		index, found := slices.BinarySearchFunc(ranges, r, compareStarts)
-		if merged, ranges = append(append(merged, ranges[:index]...), r), ranges[index:]; found {
+		merged, ranges = append(merged, ranges[:index]...), ranges[index:]
+		if !r.isTombstone() {
+			merged = append(merged, r)
+		}
+		if found {
 			ranges = ranges[1:]
 		}
 	}

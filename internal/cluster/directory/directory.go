@@ -43,12 +43,14 @@ type Group struct {
 
 // Range is the keys from Start to the Start of the next range.
 type Range struct {
-	// ID names one span: a split gives new IDs to all parts.
+	// ID names one span: a split gives new IDs to all parts, and a merge one to its result.
 	ID    kv.RangeID
 	Start []byte
 	Group kv.GroupID
-	// SplitVersion is the directory version that made Start a boundary, or zero.
+	// SplitVersion is the directory version since which Start has been a boundary, or zero.
 	SplitVersion uint64
+	// Origin says whether the range may merge into its predecessor.
+	Origin BoundaryOrigin
 }
 
 // Directory is one version of the cluster's layout.
@@ -111,7 +113,7 @@ func (g *Group) IsInitial() bool {
 }
 
 // MakeSuccessor returns a copy with the next Version. The caller may change its
-// Nodes, replace a group's Replicas, and call the methods of edit.go.
+// Nodes, replace a group's Replicas, and call the methods of edit.go and boundaries.go.
 func (d *Directory) MakeSuccessor() *Directory {
 	next := *d
 	next.Version++

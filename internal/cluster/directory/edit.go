@@ -1,60 +1,15 @@
 package directory
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
 
 // The methods in this file need a directory from MakeSuccessor that is not yet
 // published. After an error it is unchanged.
-
-// SplitRanges makes each key the Start of a range, unless it already is. The
-// parts stay in their group, so no replica takes part. It returns the number of
-// added ranges. One call takes time linear in the range count.
-func (d *Directory) SplitRanges(keys ...[]byte) (int, error) {
-	for _, key := range keys {
-		if failure := parakvv1.ValidateKey(key); failure != nil {
-			return 0, fmt.Errorf("split key: %s", failure.Message)
-		}
-	}
-	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
-	keys = slices.DeleteFunc(keys, func(key []byte) bool { return bytes.Equal(d.Ranges[d.FindRangeIndex(key)].Start, key) })
-	if rangeCount := len(d.Ranges) + len(keys); rangeCount > MaxRangeCount {
-		return 0, fmt.Errorf("range_count=%d exceeds max_range_count=%d", rangeCount, MaxRangeCount)
-	}
-	if len(keys) == 0 {
-		return 0, nil
-	}
-	keyBytes := 0
-	for index := range d.Ranges {
-		keyBytes += len(d.Ranges[index].Start)
-	}
-	for _, key := range keys {
-		keyBytes += len(key)
-	}
-	if keyBytes > limits.MaxRangeKeyBytes {
-		return 0, fmt.Errorf("range_key_bytes=%d exceeds max_range_key_bytes=%d", keyBytes, limits.MaxRangeKeyBytes)
-	}
-	ranges, copiedCount := make([]Range, 0, len(d.Ranges)+len(keys)), 0
-	for _, key := range keys {
-		index := d.FindRangeIndex(key)
-		if index >= copiedCount {
-			ranges, copiedCount = append(ranges, d.Ranges[copiedCount:index+1]...), index+1
-			d.LastRangeID++
-			ranges[len(ranges)-1].ID = d.LastRangeID
-		}
-		d.LastRangeID++
-		ranges = append(ranges, Range{ID: d.LastRangeID, Start: bytes.Clone(key), Group: d.Ranges[index].Group, SplitVersion: d.Version})
-	}
-	d.Ranges = append(ranges, d.Ranges[copiedCount:]...)
-	d.buildIndexes()
-	return len(keys), nil
-}
 
 // RequestHandover asks source to pass the ranges at rangeIndexes to target. The
 // groups must list the same nodes, and neither may be in a handover. It leaves out

@@ -15,9 +15,13 @@ func sampleSuccessor(random *rand.Rand, current *Directory) *Directory {
 	next := current.MakeSuccessor()
 	for range random.IntN(4) {
 		group, other := kv.GroupID(random.IntN(len(next.Groups))), kv.GroupID(random.IntN(len(next.Groups)))
-		switch pending := next.FindHandover(group); random.IntN(7) {
+		switch pending := next.FindHandover(group); random.IntN(10) {
 		case 0:
 			_, _ = next.SplitRanges(sampleKey(random), sampleKey(random))
+		case 4:
+			_, _ = next.AddBoundaries(BoundaryBySize+BoundaryOrigin(random.IntN(2)), sampleKey(random), sampleKey(random), sampleKey(random))
+		case 5, 6:
+			_ = next.RemoveBoundaries(sampleMergeKeys(random, next)...)
 		case 1:
 			_, _ = next.AddGroup([]kv.NodeID{3, 1, 2}, random.Uint32())
 		case 2:
@@ -33,6 +37,16 @@ func sampleSuccessor(random *rand.Rand, current *Directory) *Directory {
 		}
 	}
 	return next
+}
+
+// sampleMergeKeys returns about half of the boundaries that d permits to remove.
+func sampleMergeKeys(random *rand.Rand, d *Directory) (keys [][]byte) {
+	for index := range d.Ranges {
+		if d.CheckMerge(index) == nil && random.IntN(2) == 0 {
+			keys = append(keys, d.Ranges[index].Start)
+		}
+	}
+	return keys
 }
 
 func TestChangeLogBringsEveryEarlierVersionUpToDate(t *testing.T) {
@@ -72,6 +86,11 @@ func TestChangeAfterAGapIsIgnored(t *testing.T) {
 	}
 }
 
+func hasOldBoundary(d *Directory, key []byte, version uint64) bool {
+	boundary := d.FindBoundary(key)
+	return boundary != nil && boundary.SplitVersion <= version
+}
+
 func TestGroupsSinceAVersionCoverTheRangeOfThatVersion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 300 {
@@ -80,8 +99,16 @@ func TestGroupsSinceAVersionCoverTheRangeOfThatVersion(t *testing.T) {
 		for range 40 {
 			later = sampleSuccessor(random, later)
 		}
+		// Only a merge widens the range, up to the nearest boundaries that have existed throughout.
+		span := earlier.GetRangeSpan(earlier.FindRangeIndex(key))
+		for len(span.Start) > 0 && !hasOldBoundary(later, span.Start, earlier.Version) {
+			span.Start = earlier.Ranges[earlier.FindRangeIndex(span.Start)-1].Start
+		}
+		for len(span.End) > 0 && !hasOldBoundary(later, span.End, earlier.Version) {
+			span.End = earlier.GetRangeSpan(earlier.FindRangeIndex(span.End)).End
+		}
 		var expected []kv.GroupID
-		for group := range later.SplitSpan(earlier.GetRangeSpan(earlier.FindRangeIndex(key))) {
+		for group := range later.SplitSpan(span) {
 			expected = append(expected, group)
 		}
 		if actual := later.AppendGroupsSince(nil, key, earlier.Version); !slices.Equal(actual, expected) {

@@ -12,6 +12,7 @@ import (
 // formatVersion 1 lacks Maintenance.HistoryStart, 2 lacks Abandonments, 3 lacks Commands, and 4 lacks
 // ActiveVersion, ExpiryRules, Settings.ChangeRetention and Settings.MaxBlockingTime. 5 lacks
 // Maintenance.RestoredThrough. All are still decoded.
+// 5 also lacks Range.Origin, so all its boundaries are fixed.
 const formatVersion = 6
 
 // quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
@@ -63,6 +64,9 @@ func (d *Directory) codeFields(c *codec.Codec) {
 		c.Bytes(&r.Start)
 		codec.Uint(c, &r.Group)
 		codec.Uint(c, &r.SplitVersion)
+		if version >= 6 {
+			codec.Uint(c, &r.Origin)
+		}
 	})
 }
 
@@ -121,6 +125,9 @@ func (d *Directory) describeInconsistency() string {
 	for index, r := range d.Ranges {
 		if !d.isDataGroup(r.Group) {
 			return fmt.Sprintf("range_id=%d is in unknown group_id=%d", r.ID, r.Group)
+		}
+		if r.Origin > BoundaryByLoad || (index == 0 && r.Origin != BoundaryFixed) {
+			return fmt.Sprintf("range_id=%d at range_index=%d has invalid origin=%d", r.ID, index, r.Origin)
 		}
 		if index > 0 && bytes.Compare(d.Ranges[index-1].Start, r.Start) >= 0 {
 			return fmt.Sprintf("range_id=%d has start=%.200q, which is not above the previous start", r.ID, r.Start)

@@ -81,8 +81,11 @@ func (d *Directory) assignRanges(h *Handover) {
 }
 
 // AppendGroupsSince appends the groups that now have a part of the range that
-// contained key at an earlier directory version. Ranges never merge, so that
-// range ends at the nearest boundaries that already existed.
+// contained key at an earlier directory version. That range lies between the nearest
+// boundaries that have existed since then. After a merge they enclose more, so there may be further groups.
+//
+// If version is later than d, that range may be a merge of several of d. They were then in one group,
+// so the group that d has for key either still has all of them, or has lost keys since d and responds with Moved.
 func (d *Directory) AppendGroupsSince(groups []kv.GroupID, key []byte, version uint64) []kv.GroupID {
 	index := d.FindRangeIndex(key)
 	for index > 0 && d.Ranges[index].SplitVersion > version {

@@ -39,6 +39,7 @@ func (d *Directory) IsComparableWith(owner *OwnedSpans) bool {
 // RepairRoutes makes a successor route the spans of owners to their groups, and reports whether
 // that changed it. IsComparableWith must hold for its predecessor and each owner.
 func (d *Directory) RepairRoutes(owners []OwnedSpans) (isChanged bool) {
+	d.restoreBoundaries(owners)
 	d.Ranges = slices.Clone(d.Ranges)
 	for _, owner := range owners {
 		for _, span := range owner.Spans {
@@ -61,6 +62,22 @@ func (d *Directory) RepairRoutes(owners []OwnedSpans) (isChanged bool) {
 	}
 	d.buildIndexes()
 	return isChanged
+}
+
+// restoreBoundaries splits the ranges in which a span of owners starts or ends. A misrouted range may have merged with a neighbor.
+func (d *Directory) restoreBoundaries(owners []OwnedSpans) {
+	var keys [][]byte
+	for _, owner := range owners {
+		for _, span := range owner.Spans {
+			for _, key := range [][]byte{span.Start, span.End} {
+				if len(key) > 0 && d.Ranges[d.FindRangeIndex(key)].Group != owner.Group {
+					keys = append(keys, key)
+				}
+			}
+		}
+	}
+	// At the limit of ranges, verification keeps reporting the difference.
+	_, _ = d.AddBoundaries(BoundaryBySize, keys...)
 }
 
 func (d *Directory) isInHandover(rangeIndex int) bool {

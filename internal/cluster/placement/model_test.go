@@ -121,6 +121,7 @@ func (m *model) measureRanges() (statistics []wire.RangeStatistics) {
 		statistics = append(statistics, wire.RangeStatistics{
 			Range: r.ID, Group: r.Group, Bytes: uint64(bytes), KeysPerSecond: uint64(load * (0.97 + 0.06*m.random.Float64())), SizeSplitKey: sizeKey, LoadSplitKey: loadKey,
 		})
+		statistics[index].IsMergeCandidate = d.IsMergeCandidate(index, uint64(bytes))
 		if loadKey != nil && load > minLoadDeviation {
 			statistics[index].LoadQuantiles = listModelQuantiles(m.keyLoads[first:end], first, load)
 		}

@@ -14,7 +14,7 @@ import (
 // that nodes which join together share one assignment.
 const stableMembersDelay = 3 * time.Second
 
-// Planner decides splits and moves, one directory version at a time. Its state is
+// Planner decides splits, merges and moves, one directory version at a time. Its state is
 // only intent: a new Planner continues from any directory. The zero value is ready.
 type Planner struct {
 	members      []kv.NodeID
@@ -32,7 +32,8 @@ type Planner struct {
 	// hotRangeSince is when a scatter became due, or zero.
 	hotRangeSince time.Duration
 	// scatter is nil unless one is under way.
-	scatter   *scatter
+	scatter *scatter
+	rangeMerger
 	leaseMode leaseMode
 	// highLoadAt is when the load was last too high for gathering the leases.
 	highLoadAt time.Duration
@@ -68,8 +69,9 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 		p.members, p.membersSince, p.destinations = members, now, map[kv.GroupID]site{}
 	}
 	if d.Settings.IsBalancingPaused || now-p.membersSince < stableMembersDelay {
-		p.scatter, p.hotRangeSince = nil, 0
+		p.scatter, p.hotRangeSince, p.rangeMerger = nil, 0, rangeMerger{}
 	}
+	p.removedBoundaries = nil
 	if r.dropRemovedGroups(); d.Settings.IsBalancingPaused {
 		r.dropBalancingMoves()
 	}
@@ -85,12 +87,16 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 		r.moveReplicas()
 		if !d.Settings.IsBalancingPaused && r.err == nil {
 			clusterWeights := r.computeWeights()
+			r.observeColdRanges(clusterWeights)
 			if r.scatterRanges() {
-				r.overloadedSince = 0
+				r.overloadedSince, r.coldRuns = 0, nil
 			} else {
+				r.gatherColdRuns()
 				r.balanceRanges(clusterWeights)
 			}
-			r.splitRanges(clusterWeights) // It shifts the range indexes, so it is last.
+			// These shift the range indexes, so they are last.
+			r.mergeColdRuns()
+			r.splitRanges(clusterWeights)
 		}
 	}
 	if r.err != nil {

@@ -28,6 +28,9 @@ func AddStatistics(report *wire.NodeReport, statistics []wire.RangeStatistics) {
 		ranges := byGroup[group.Group]
 		for _, s := range ranges {
 			group.RangeCount, group.Bytes, group.Load = group.RangeCount+1, group.Bytes+s.Bytes, group.Load+s.KeysPerSecond
+			if s.IsMergeCandidate {
+				group.MergeCandidates = append(group.MergeCandidates, wire.MergeCandidate{Range: s.Range, Bytes: s.Bytes, KeysPerSecond: s.KeysPerSecond})
+			}
 		}
 		slices.SortFunc(ranges, func(left, right *wire.RangeStatistics) int { return cmp.Compare(right.Bytes, left.Bytes) })
 		slices.SortFunc(ranges[min(len(ranges), reportedRangeCount):], func(left, right *wire.RangeStatistics) int {
@@ -143,7 +146,8 @@ func (r *round) selectRanges(s *clusterWeights, source, target candidate, d dime
 		if s.getExcess(source, d) <= 0 || s.getExcess(target, d) >= 0 {
 			break
 		}
-		if next.weight[d] == 0 || r.next.Ranges[next.index].ID == s.pinnedRanges[source.leaseholder].id || !s.reducesImbalance(source, target, next.weight) {
+		id := r.next.Ranges[next.index].ID
+		if next.weight[d] == 0 || id == s.pinnedRanges[source.leaseholder].id || r.isAwaitingMerge(next.index) || !s.reducesImbalance(source, target, next.weight) {
 			continue
 		}
 		rangeIndexes = append(rangeIndexes, next.index)

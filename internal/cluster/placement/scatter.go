@@ -145,7 +145,7 @@ func (r *round) divideRange(statistics *wire.RangeStatistics, partCount int) []r
 func (r *round) continueScatter() bool {
 	s, d := r.scatter, r.Directory
 	if slices.ContainsFunc(s.parts, func(part rangePart) bool {
-		return !bytes.Equal(d.Ranges[d.FindRangeIndex(part.span.Start)].Start, part.span.Start)
+		return d.FindBoundary(part.span.Start) == nil
 	}) {
 		return false
 	}

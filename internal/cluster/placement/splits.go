@@ -1,6 +1,9 @@
 package placement
 
-import parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+import (
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+)
 
 func (r *round) hasFewRanges() bool {
 	return len(r.Directory.Ranges) < rangesPerNode*len(r.Planner.members)
@@ -11,7 +14,7 @@ func (r *round) hasFewRanges() bool {
 func (r *round) splitRanges(s *clusterWeights) {
 	d := r.Directory
 	isScattering, isLoadUneven := r.scatter != nil || r.hotRangeSince != 0, r.isUneven(s, dimensionLoad)
-	keys := r.scatter.listSplitKeys()
+	keys := map[directory.BoundaryOrigin][][]byte{directory.BoundaryByLoad: r.scatter.listSplitKeys()}
 	for _, group := range r.next.Groups[1:] {
 		report := r.groups[group.ID]
 		if report == nil || group.IsRemoved() {
@@ -20,19 +23,21 @@ func (r *round) splitRanges(s *clusterWeights) {
 		splitsForLoad := !isScattering && (r.hasFewRanges() || isLoadUneven && s.isOverloaded(r.getFinalSite(group.ID).leaseholder))
 		for _, statistics := range report.Ranges {
 			var key []byte
+			origin := directory.BoundaryBySize
 			if statistics.Bytes > d.Settings.MaxRangeBytes {
 				key = statistics.SizeSplitKey
 			}
 			if key == nil && splitsForLoad && float64(statistics.KeysPerSecond) > s.hotLoad {
-				key = statistics.LoadSplitKey
+				key, origin = statistics.LoadSplitKey, directory.BoundaryByLoad
 			}
 			if key != nil && parakvv1.ValidateKey(key) == nil && d.Ranges[d.FindRangeIndex(key)].ID == statistics.Range {
-				keys = append(keys, key)
+				keys[origin] = append(keys[origin], key)
 			}
 		}
 	}
-	// At the limit of ranges they grow instead, so the error needs no handling.
-	if addedCount, _ := r.next.SplitRanges(keys...); addedCount > 0 {
-		r.hasChanged = true
+	for _, origin := range []directory.BoundaryOrigin{directory.BoundaryByLoad, directory.BoundaryBySize} {
+		// At the limit of ranges they grow instead, so the error needs no handling.
+		addedCount, _ := r.next.AddBoundaries(origin, keys[origin]...)
+		r.hasChanged = r.hasChanged || addedCount > 0
 	}
 }

@@ -69,6 +69,8 @@ type clusterWeights struct {
 	floors weight
 	// hotLoad is the load above which a range is too coarse to balance with.
 	hotLoad float64
+	// totalLoad is the keys per second of the cluster.
+	totalLoad float64
 }
 
 type pinnedRange struct {
@@ -131,6 +133,7 @@ func (r *round) computeWeights() *clusterWeights {
 	s.leaseShares = r.computeLeaseShares(len(s.groupIDs))
 	s.priorities[dimensionLoad] *= float64(len(r.Planner.members)) / float64(len(s.leaseShares))
 	total := r.estimateTotalWeight()
+	s.totalLoad = total[dimensionLoad]
 	s.hotLoad = max(minSplitLoad, total[dimensionLoad]/float64(rangesPerNode*len(s.leaseShares)))
 	for _, id := range s.groupIDs {
 		s.groupWeights[id] = &weight{}

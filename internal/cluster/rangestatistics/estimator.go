@@ -45,6 +45,7 @@ type Estimator struct {
 type estimate struct {
 	wire.RangeStatistics
 	span          kv.Span
+	rangeIndex    int
 	keysPerSecond float64
 	// sampledKeys are those of the current update, in arrival order.
 	sampledKeys [][]byte
@@ -78,6 +79,7 @@ func (e *Estimator) Update(store Store, d *directory.Directory, groups []kv.Grou
 	statistics := make([]wire.RangeStatistics, 0, len(estimates))
 	for _, r := range estimates {
 		if r.isMeasured {
+			r.IsMergeCandidate = d.IsMergeCandidate(r.rangeIndex, r.Bytes)
 			statistics = append(statistics, r.RangeStatistics)
 		}
 	}
@@ -99,7 +101,7 @@ func (e *Estimator) selectRanges(d *directory.Directory, groups []kv.GroupID) []
 			if r == nil {
 				r = &estimate{}
 			}
-			r.Range, r.Group, r.span = id, group, d.GetRangeSpan(index)
+			r.Range, r.Group, r.span, r.rangeIndex = id, group, d.GetRangeSpan(index), index
 			r.isInitial = d.Ranges[index].SplitVersion == 0 && (index+1 == len(d.Ranges) || d.Ranges[index+1].SplitVersion == 0)
 			e.ranges[id], estimates = r, append(estimates, r)
 		}

@@ -20,6 +20,7 @@ var errNoCandidate = errors.New("the directory has no candidate for the change")
 // excuses a failed request.
 var layoutChangesByName = map[string]func(*layoutChanger, *directory.Directory) error{
 	"range_split":  (*layoutChanger).splitRange,
+	"range_merge":  (*layoutChanger).mergeRanges,
 	"handover":     (*layoutChanger).handOverRanges,
 	"group_split":  (*layoutChanger).splitGroup,
 	"group_merge":  (*layoutChanger).mergeGroups,
@@ -43,7 +44,7 @@ func (s *scenario) sampleLayoutChanges(r random) {
 	for _, name := range layoutChangeNames {
 		s.layoutChangeNames = append(s.layoutChangeNames, slices.Repeat([]string{name}, sampleElement(r, 0, 1, 1, 3))...)
 	}
-	s.layoutChangeNames = append(s.layoutChangeNames, "range_split", "handover", "group_split")
+	s.layoutChangeNames = append(s.layoutChangeNames, "range_split", "range_merge", "handover", "group_split")
 	s.meanLayoutChangeGap = r.sampleDuration(15*time.Millisecond, 200*time.Millisecond)
 	s.freezeFaultProbability = sampleElement(r, 0, 0.1, 0.5)
 }
@@ -63,7 +64,7 @@ func (l *layoutChanger) changeLayout(duration time.Duration) {
 	}
 }
 
-// ScheduleLayoutChanges starts random splits, handovers and moves within duration,
+// ScheduleLayoutChanges starts random splits, merges, handovers and moves within duration,
 // for a test that has no scenario.
 func (c *Cluster) ScheduleLayoutChanges(duration time.Duration) {
 	s := &scenario{layoutChangeNames: layoutChangeNames, meanLayoutChangeGap: 100 * time.Millisecond, partitionCount: 1, keysPerKind: 1}
@@ -120,8 +121,28 @@ func (l *layoutChanger) splitRange(d *directory.Directory) error {
 		kind := sampleElement(l.random, kindAccount, kindExtreme, kindList, kindRegister, kindUnique)
 		keys[index] = []byte(formatKey(l.random.IntN(s.partitionCount), kind, l.random.IntN(s.keysPerKind)))
 	}
-	_, err := d.SplitRanges(keys...)
+	_, err := d.AddBoundaries(directory.BoundaryBySize, keys...)
 	return err
+}
+
+// mergeRanges removes some boundaries, or else hands a range to the group of its predecessor.
+func (l *layoutChanger) mergeRanges(d *directory.Directory) error {
+	var keys [][]byte
+	for index := range d.Ranges {
+		if d.CheckMerge(index) == nil && l.random.sampleChance(0.7) {
+			keys = append(keys, d.Ranges[index].Start)
+		}
+	}
+	if len(keys) > 0 {
+		l.injector.faultCounts["boundary_removal"]++
+		return d.RemoveBoundaries(keys...)
+	}
+	for _, index := range l.random.Perm(len(d.Ranges)) {
+		if d.Ranges[index].Origin != directory.BoundaryFixed && d.RequestHandover(d.Ranges[index].Group, d.Ranges[index-1].Group, []int{index}) == nil {
+			return nil
+		}
+	}
+	return errNoCandidate
 }
 
 // isLost reports whether a node is gone permanently, or leaving. A replica on it would turn the

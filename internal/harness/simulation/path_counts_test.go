@@ -102,6 +102,7 @@ var minPathCounts = map[string]uint64{
 	"event.version_collected":                 500,
 	"event.write_expired":                     20,
 	"event.write_fenced":                      5,
+	"fault.boundary_removal":                  10,
 	"event.write_replayed":                    2,
 }
 

@@ -77,6 +77,8 @@ type GroupReport struct {
 	Bytes, Load uint64
 	// Ranges has the largest and the busiest of them.
 	Ranges []RangeStatistics
+	// MergeCandidates has all of them with IsMergeCandidate.
+	MergeCandidates []MergeCandidate
 }
 
 func (m *GroupReport) Code(c *codec.Codec) {
@@ -90,6 +92,19 @@ func (m *GroupReport) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Bytes)
 	codec.Uint(c, &m.Load)
 	codec.Slice(c, &m.Ranges, (*RangeStatistics).Code)
+	codec.Slice(c, &m.MergeCandidates, (*MergeCandidate).Code)
+}
+
+// MergeCandidate is the part of RangeStatistics that decides a merge.
+type MergeCandidate struct {
+	Range                kv.RangeID
+	Bytes, KeysPerSecond uint64
+}
+
+func (m *MergeCandidate) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Range)
+	codec.Uint(c, &m.Bytes)
+	codec.Uint(c, &m.KeysPerSecond)
 }
 
 // RangeStatistics are a leaseholder's estimates for one range.
@@ -108,6 +123,8 @@ type RangeStatistics struct {
 	// LoadQuantiles are sorted, and each starts an equal share of KeysPerSecond. A hot key is
 	// repeated. Only a range with a LoadSplitKey and a large share of its node's load has them.
 	LoadQuantiles [][]byte
+	// IsMergeCandidate is set if the range is small and has a boundary that a merge may remove.
+	IsMergeCandidate bool
 }
 
 func (m *RangeStatistics) Code(c *codec.Codec) {
@@ -118,4 +135,5 @@ func (m *RangeStatistics) Code(c *codec.Codec) {
 	c.Bytes(&m.SizeSplitKey)
 	c.Bytes(&m.LoadSplitKey)
 	c.BytesSlice(&m.LoadQuantiles)
+	c.Bool(&m.IsMergeCandidate)
 }

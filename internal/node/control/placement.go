@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 )
@@ -83,7 +84,14 @@ func (p *Placer) startPlanIfDue() {
 			}
 			p.loop.Logger.Info("placement changes the directory", "directory_version", next.Version,
 				"range_count", len(next.Ranges), "group_count", next.CountDataGroups(), "handover_count", len(next.Handovers))
-			p.cache.updateDirectory(next, p.loop.Now+directoryUpdateTimeout, finishRound)
+			p.cache.updateDirectory(next, p.loop.Now+directoryUpdateTimeout, func(hasResponse bool) {
+				for _, key := range planner.ListRemovedBoundaries() {
+					if p.loop.Directory.FindBoundary(key) == nil {
+						p.loop.Metrics.Count(metrics.RangeMerged)
+					}
+				}
+				finishRound(hasResponse)
+			})
 		})
 	})
 }

@@ -306,6 +306,9 @@ func (t *transaction) getOrCreateKeyIndex(key []byte) int {
 }
 
 func (t *transaction) getGroup(entry *keyEntry) kv.GroupID {
+	if t.indexedVersion != t.context.Directory.Version {
+		return t.context.Directory.FindGroup(entry.write.Key) // A split or a merge may have shifted rangeIndex.
+	}
 	return t.context.Directory.GetRangeGroup(entry.rangeIndex)
 }
 
