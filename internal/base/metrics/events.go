@@ -102,6 +102,7 @@ var (
 // Events of lagging replicas. SnapshotInstalled follows once the rows have arrived too.
 var (
 	SnapshotStateInstalled = defineEvent("snapshot_state_installed")
+	SnapshotBlockReused    = defineEvent("snapshot_block_reused")
 	SnapshotByteReceived   = defineEvent("snapshot_byte_received")
 	CatchUpPaced           = defineEvent("catch_up_paced")
 )

@@ -16,7 +16,7 @@ func init() {
 // ChunkType is the content of a SnapshotChunk.
 type ChunkType uint8
 
-// A snapshot is two streams: the state from the leader, and then the rows from any replica.
+// A snapshot is a stream of the state from the leader, and then streams of rows from any replicas.
 const (
 	// ChunkOffer asks a follower to request the state.
 	ChunkOffer ChunkType = iota
@@ -105,12 +105,21 @@ type RowRequest struct {
 	Since hlc.Timestamp
 	// Generation identifies the spans that it stores.
 	Generation kv.HandoverID
+	// The stream has about MaxBytes of the store's keys from LowerKey on, and none from UpperKey on.
+	LowerKey, UpperKey []byte
+	MaxBytes           uint32
+	// ListsKeys is set if the replica may have versions whose deletions it has missed.
+	ListsKeys bool
 }
 
 func (m *RowRequest) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Gaps, (*RowGap).Code)
 	codec.Fixed(c, &m.Since)
 	codec.Uint(c, &m.Generation)
+	c.Bytes(&m.LowerKey)
+	c.Bytes(&m.UpperKey)
+	codec.Uint(c, &m.MaxBytes)
+	c.Bool(&m.ListsKeys)
 }
 
 // RowGap is consecutive committed entries whose rows a replica may lack.

@@ -39,8 +39,8 @@
 //     voters never overlap.
 //   - G3. Like a log-only replica, it may win an election but has no leaseholder. Unlike one, it
 //     provides its state and rows, so any two voters can restore each other.
-//   - G4. Only one whole stream closes the gaps, from a replica that lacks none of their
-//     entries. The replica first applies as far as that source, and flushes.
+//   - G4. The gaps close once each key has had a whole stream, from a replica that lacks none of
+//     their entries. The replica first applies as far as those sources, and flushes.
 //   - G5. It confirms no Freeze, and its spans are not collected.
 //   - G6. A stream is for the spans of one generation, which both nodes still store.
 //   - G7. A joint configuration ends only once G2 holds without the outgoing voter.

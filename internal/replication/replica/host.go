@@ -128,10 +128,13 @@ func NewHost(config Config) *Host {
 	}
 }
 
-// Close releases the store's session and exporters.
+// Close releases the store's session, exporters and imports.
 func (h *Host) Close() {
 	for _, sender := range h.snapshots.running {
 		sender.closeExporter()
+	}
+	for _, r := range h.replicas {
+		r.discardImports()
 	}
 	h.session.Close()
 }

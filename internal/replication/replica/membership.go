@@ -294,6 +294,7 @@ func (h *Host) destroy(r *Replica) {
 	delete(h.byGroup, r.group)
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *Replica) bool { return other == r })
 	r.supersedeCheckpoint()
+	r.deleteCopyProgress()
 	h.session.DeleteMetadata(makeCheckpointKey(r.group))
 	h.config.Registry.setHosted(r.group, false)
 	h.config.Registry.ClearUnclaimedSpans(h.session, h.context.Directory.GetGroupSpans(r.group))

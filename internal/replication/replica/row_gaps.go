@@ -77,6 +77,7 @@ func (r *Replica) setRowGaps(gaps *rowGaps, bases groupstate.Bases) {
 	if r.rowGaps = nil; gaps != nil && !r.isLogOnly() {
 		r.rowGaps = gaps
 		r.state.MarkRowsMissing(bases)
+		r.host.config.Store.ExpectOlderVersions()
 	}
 }
 
@@ -109,17 +110,19 @@ func (r *Replica) tickRowGaps() bool {
 	if r.leadership != nil {
 		r.transferLogOnlyLeadership()
 	}
-	switch sourceIndex := r.receiver.importedIndex; {
-	case sourceIndex < r.rowGaps.getLastIndex():
+	r.host.config.Store.ExpectOlderVersions()
+	r.removeEndedSources()
+	if len(r.listPendingParts()) > 0 {
 		r.startRowFetchIfDue()
-	case sourceIndex <= r.appliedIndex:
-		// The source may have collected versions that the entries up to sourceIndex read.
+	} else if r.receiver.progress.SourceIndex <= r.appliedIndex {
+		// A source may have collected versions that the entries up to its own applied index read.
 		r.closeRowGaps()
 	}
 	return true
 }
 
 func (r *Replica) closeRowGaps() {
+	r.deleteCopyProgress()
 	r.rowGaps, r.receiver.isFlushingRows = nil, true
 	r.state.MarkRowsComplete()
 	r.writeCheckpoint()

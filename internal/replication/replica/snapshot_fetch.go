@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/replication/flowcontrol"
@@ -31,7 +32,7 @@ const (
 	saturatedChunkFactor = 8
 )
 
-// snapshotFetch requests the chunks of one stream, one at a time. It repeats the latest
+// snapshotFetch requests the chunks of a stream, one at a time. It repeats the latest
 // request, which has no data, as a probe. It asks for a chunk again only if the response
 // to a probe arrives first, so no delay of the link duplicates data.
 type snapshotFetch struct {
@@ -50,12 +51,21 @@ type snapshotFetch struct {
 	exporterID uint64
 }
 
-func (r *Replica) startFetch(request wire.SnapshotRequest, rows *wire.RowRequest) *snapshotFetch {
-	request.From, request.TargetBytes = r.id, flowcontrol.InitialWindowBytes
-	f := &snapshotFetch{replica: r, request: request, rows: rows, startedAt: r.context.Now, probedAt: r.context.Now, respondedAt: r.context.Now}
-	r.host.snapshots.fetches = append(r.host.snapshots.fetches, f)
+// newFetch returns a fetch without a stream.
+func (r *Replica) newFetch(source kv.ReplicaID) *snapshotFetch {
+	return &snapshotFetch{replica: r, request: wire.SnapshotRequest{From: r.id, To: source}, isEnded: true}
+}
+
+// startStream follows newFetch or endStream. The window stays that of the previous stream.
+func (f *snapshotFetch) startStream(streamID uint64, rows *wire.RowRequest) {
+	scheduler, now := &f.replica.host.snapshots, f.replica.context.Now
+	f.request = wire.SnapshotRequest{From: f.request.From, To: f.request.To, StreamID: streamID, TargetBytes: flowcontrol.InitialWindowBytes}
+	f.rows, f.exporterID, f.isWaiting, f.isEnded = rows, 0, false, false
+	f.startedAt, f.probedAt, f.respondedAt = now, now, now
+	if !slices.Contains(scheduler.fetches, f) {
+		scheduler.fetches = append(scheduler.fetches, f)
+	}
 	f.requestNextChunk()
-	return f
 }
 
 func (f *snapshotFetch) isActive() bool { return f != nil && !f.isEnded }
@@ -183,13 +193,17 @@ func (f *snapshotFetch) endIfSourceIsStalled() {
 }
 
 // isWithinGracePeriod reports whether a stream of rows still waits for a suspected peer, whose latest message arrived
-// at receivedAt. The next stream would start at the first key, so the period is half of the time that would be lost.
+// at receivedAt. The next stream would repeat this one, so the period is half of the time that would be lost.
 func isWithinGracePeriod(startedAt, receivedAt, now time.Duration) bool {
 	return now-receivedAt < min((receivedAt-startedAt)/2, senderTimeout)
 }
 
+// isSenderLost includes a source of rows that has left the group, because its node no longer responds for it.
 func (f *snapshotFetch) isSenderLost() bool {
 	context := f.replica.context
+	if f.rows != nil && !f.replica.membership.hasVote(f.request.To) {
+		return true
+	}
 	return context.Liveness.IsSuspected(f.request.To.Node()) && (f.rows == nil || !isWithinGracePeriod(f.startedAt, f.respondedAt, context.Now))
 }
 
@@ -214,4 +228,5 @@ func (h *Host) tickFetches() {
 			f.sendRequest()
 		}
 	}
+	h.saveCopyProgressIfDue()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/copyprogress"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 )
@@ -26,28 +27,31 @@ type snapshotReceiver struct {
 	isInstalling  bool
 	heldResponses []*raftpb.Message
 
-	rowFetch      *snapshotFetch
+	// sources has nil for each free slot.
+	sources       [2]*rowSource
+	progress      copyprogress.Progress
 	rowGeneration kv.HandoverID
 	// A source that is not among askedSources is asked at nextRowFetchAt.
 	askedSources   []kv.ReplicaID
 	nextRowFetchAt time.Duration
 	// stalledFetchCount is how often minRowReadTimeout has doubled.
 	stalledFetchCount int
-	// importedIndex is the source's applied index, once a whole stream of rows is imported.
-	importedIndex uint64
-	// isImporting is set while a chunk of rows is written in the background, and
-	// isFlushingRows until the checkpoint without row gaps is durable.
-	isImporting, isFlushingRows bool
+	// isFlushingRows is set until the checkpoint without row gaps is durable.
+	isFlushingRows bool
 }
 
 func (r *Replica) handleSnapshotChunk(chunk *wire.SnapshotChunk) {
 	switch s := &r.receiver; {
 	case chunk.Type == wire.ChunkOffer:
 		r.handleSnapshotOffer(chunk)
-	case s.rowFetch.acceptChunk(chunk):
-		r.importRows(chunk)
 	case s.stateFetch.acceptChunk(chunk):
 		r.handleStateChunk(chunk)
+	default:
+		for _, source := range s.sources {
+			if source != nil && source.fetch.acceptChunk(chunk) {
+				r.importRows(source, chunk.Data, chunk.AppliedIndex)
+			}
+		}
 	}
 }
 
@@ -63,7 +67,8 @@ func (r *Replica) handleSnapshotOffer(offer *wire.SnapshotChunk) {
 		return
 	}
 	s.stateFetch.endStream(false)
-	s.stateFetch, s.encodedState = r.startFetch(wire.SnapshotRequest{To: offer.From, StreamID: offer.StreamID}, nil), nil
+	s.stateFetch, s.encodedState = r.newFetch(offer.From), nil
+	s.stateFetch.startStream(offer.StreamID, nil)
 }
 
 func (r *Replica) handleStateChunk(chunk *wire.SnapshotChunk) {

@@ -2,22 +2,22 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
-	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/replication/copyprogress"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-// Rows go straight to the store. They are committed facts, so a stream that stops
-// halfway leaves nothing wrong, and the next one may come from another replica.
+// A replica copies its rows in streams (row_stream.go), each of which completes an interval of keys
+// (copy_progress.go). Rows are committed facts, so a stream that stops halfway leaves nothing wrong, and
+// the next one may come from another replica. This file selects the sources and their keys.
 
 const (
 	// maxRowFetchCount limits the streams of rows that one event loop receives at a time.
 	maxRowFetchCount = 8
-	// rowFetchInterval separates the streams of one replica.
+	// rowFetchInterval separates the requests of one replica to new sources.
 	rowFetchInterval = 50 * time.Millisecond
 	// stateHeadStart keeps rows out of the write buffer while other states may still need a flush.
 	stateHeadStart = 100 * time.Millisecond
@@ -72,75 +72,110 @@ func (r *Replica) hasRowFetchSlot() bool {
 	return fetchCount < maxRowFetchCount
 }
 
-// startRowFetchIfDue asks the sources in turn, until one provides a whole stream.
+// startRowFetchIfDue asks the voters in turn, until one provides streams. A copy that needs several adds a second one.
 func (r *Replica) startRowFetchIfDue() {
-	s, ownership := &r.receiver, r.state.GetOwnership()
-	if !r.hasRowFetchSlot() || s.rowFetch.isActive() || s.isImporting || s.isInstalling ||
+	s := &r.receiver
+	index := slices.Index(s.sources[:], nil)
+	other := r.getOtherSource(nil)
+	if index < 0 || other != nil && !r.canShareCopy(other) || !r.hasRowFetchSlot() || s.isInstalling ||
 		r.context.Now < s.nextRowFetchAt || r.hasLargeBacklog() || !r.mayRequestRows() || !r.hasAppliedKnownHandovers() {
 		return
 	}
 	s.nextRowFetchAt = r.context.Now + rowFetchInterval
-	sources := r.listRowSources()
-	if len(sources) == 0 {
+	voters := slices.DeleteFunc(r.listRowSources(), func(id kv.ReplicaID) bool { return other != nil && id == other.fetch.request.To })
+	if len(voters) == 0 {
 		return
 	}
-	rows := &wire.RowRequest{Gaps: r.rowGaps.gaps, Generation: ownership.GetGeneration()}
-	if ownership.GainID == r.rowGaps.gainID {
-		rows.Since = r.rowGaps.complete // It says nothing about keys that were gained later.
+	voterIndex := slices.IndexFunc(voters, func(id kv.ReplicaID) bool { return !slices.Contains(s.askedSources, id) })
+	if voterIndex < 0 {
+		voterIndex, s.askedSources = 0, nil
 	}
-	index := slices.IndexFunc(sources, func(id kv.ReplicaID) bool { return !slices.Contains(s.askedSources, id) })
-	if index < 0 {
-		index, s.askedSources = 0, nil
+	source := &rowSource{fetch: r.newFetch(voters[voterIndex]), streamBytes: r.host.config.SnapshotChunkBytes}
+	if pending, found := r.selectPendingPart(source); found {
+		s.sources[index], s.askedSources = source, append(s.askedSources, voters[voterIndex])
+		r.startRowStream(source, pending, false)
 	}
-	s.rowFetch = r.startFetch(wire.SnapshotRequest{To: sources[index], StreamID: uint64(r.context.Clock.Now())}, rows)
-	s.askedSources, s.rowGeneration = append(s.askedSources, sources[index]), rows.Generation
 }
 
-// cancelRowFetch also discards a finished stream, and makes a running import write nothing more.
+// canShareCopy reports whether a second source should work beside first. A move stays within its zone.
+func (r *Replica) canShareCopy(first *rowSource) bool {
+	return r.receiver.progress.HasParts() && !first.isCancelled && !r.context.Directory.AreInOneZone(first.fetch.request.To.Node(), r.id.Node())
+}
+
+// getOtherSource returns nil if the replica has no source but own.
+func (r *Replica) getOtherSource(own *rowSource) *rowSource {
+	for _, source := range r.receiver.sources {
+		if source != nil && source != own {
+			return source
+		}
+	}
+	return nil
+}
+
+// selectPendingPart returns keys that no other source is sending. A single source leaves half of them to a second one,
+// and two work on the first and the last part.
+func (r *Replica) selectPendingPart(source *rowSource) (pending copyprogress.Part, found bool) {
+	other := r.getOtherSource(source)
+	var excluded []rowcodec.Bounds
+	if other != nil {
+		excluded = append(excluded, other.part.Keys)
+	}
+	parts := r.listPendingParts(excluded...)
+	switch {
+	case len(parts) == 0:
+		return pending, false
+	case other != nil && rowcodec.CompareKeys(other.part.Keys.Lower, parts[len(parts)-1].Keys.Lower) < 0:
+		return parts[len(parts)-1], true
+	case other == nil && len(parts) == 1 && r.canShareCopy(source) && len(r.listRowSources()) > 1:
+		parts[0].Keys = halveKeys(parts[0].Keys, r.state.GetOwnership().ListStoredSpans())
+	}
+	return parts[0], true
+}
+
+// halveKeys returns the start of keys that has half of their spans, or all of keys if they have fewer than two.
+func halveKeys(keys rowcodec.Bounds, spans []kv.Span) rowcodec.Bounds {
+	within := slices.DeleteFunc(rowcodec.MakeVersionBounds(spans), func(span rowcodec.Bounds) bool { return !span.Overlaps(keys) })
+	if len(within) > 1 {
+		keys.Upper = within[len(within)/2].Lower
+	}
+	return keys
+}
+
+// removeEndedSources keeps a source while its import runs, so that no other one gets its keys.
+func (r *Replica) removeEndedSources() {
+	for index, source := range r.receiver.sources {
+		if source == nil || source.fetch.isActive() || source.isImporting {
+			continue
+		}
+		r.receiver.sources[index] = nil
+		if source.importer != nil {
+			r.context.RunInBackground(source.importer.Discard, func() {})
+		}
+	}
+}
+
+// cancelRowFetch also makes the running imports write nothing more.
 func (r *Replica) cancelRowFetch() {
 	s := &r.receiver
-	if s.rowFetch.endStream(false); s.isImporting {
-		r.host.session.InterruptCollection(r.state.GetOwnership().ListStoredSpans())
+	for _, source := range s.sources {
+		if source == nil {
+			continue
+		}
+		source.fetch.endStream(false)
+		source.isCancelled = true
+		if source.isImporting {
+			r.host.session.InterruptCollection(r.state.GetOwnership().ListStoredSpans())
+		}
 	}
-	s.rowFetch, s.askedSources, s.stalledFetchCount, s.importedIndex = nil, nil, 0, 0
+	r.removeEndedSources()
+	s.askedSources, s.stalledFetchCount = nil, 0
 }
 
-// importRows requests the next chunk once the store has taken this one, so a stream
-// slows down to the pace of the flushes and never blocks the loop.
-func (r *Replica) importRows(chunk *wire.SnapshotChunk) {
-	s, f, scheduler := &r.receiver, r.receiver.rowFetch, &r.host.snapshots
-	// A pending ClearSpans must precede the rows, and a later one ends the import.
-	r.host.session.Commit()
-	rows := r.host.config.Store.NewImport(chunk.Data, r.rowGaps.complete)
-	if !r.hasAppliedKnownHandovers() {
-		f.endStream(false)
-		return
-	}
-	if f.rows.Since == 0 {
-		rows.IncompleteSpans = r.getGainedSpans()
-	}
-	if !r.isRepair() {
-		duration := time.Duration(len(chunk.Data)) * time.Second / time.Duration(r.context.Directory.Settings.CopyBytesPerSecond)
-		scheduler.rateLimitedUntil = max(scheduler.rateLimitedUntil, r.context.Now) + duration
-	}
-	s.isImporting = true
-	var err error
-	r.context.RunInBackground(func() { err = rows.Run() }, func() {
-		s.isImporting = false
-		if failure, hasFailed := errors.AsType[*mvcc.StorageError](err); hasFailed {
-			panic(failure)
+// discardImports follows the end of all background tasks.
+func (r *Replica) discardImports() {
+	for _, source := range r.receiver.sources {
+		if source != nil && source.importer != nil {
+			source.importer.Discard()
 		}
-		switch {
-		case s.rowFetch != f:
-		case errors.Is(err, mvcc.ErrSpansCleared):
-			r.importRows(chunk)
-		case err != nil:
-			r.refuseStream(f, err)
-		case chunk.Type == wire.ChunkLastRows:
-			s.importedIndex = chunk.AppliedIndex
-			f.endStream(true)
-		case f.isActive():
-			f.requestNextChunk()
-		}
-	})
+	}
 }

@@ -55,6 +55,7 @@ type snapshotScheduler struct {
 	// flushWaiters wait for the next flush of the store, after an installation.
 	flushWaiters []func()
 	isFlushing   bool
+	saver        progressSaver
 	// No rows are requested before rowsPausedUntil, nor limited ones before rateLimitedUntil.
 	rowsPausedUntil, rateLimitedUntil time.Duration
 }
@@ -223,13 +224,17 @@ func (r *Replica) startRowSender(request *wire.SnapshotRequest) *snapshotSender 
 	if _, rowCount := h.countSenders(); request.Rows == nil || request.Index != 1 || rowCount >= maxRowSenderCount || !r.canProvideRows(request.Rows) {
 		return nil
 	}
+	exported := h.makeExportRequest(request.Rows)
+	if !exported.Keys.IsRowInterval() {
+		return nil
+	}
 	source := mvcc.ExportSource{Spans: r.state.GetOwnership().ListStoredSpans(), Threshold: r.state.GetStoredThreshold(), LockTimestamps: r.state.ListLockTimestamps()}
 	if r.rowGaps != nil {
 		source.Threshold, source.IncompleteSpans = min(source.Threshold, r.rowGaps.complete), r.getGainedSpans()
 	}
 	h.session.Commit()
 	s := &snapshotSender{
-		replica: r, exporter: h.config.Store.NewExporter(source, request.Rows.Since), startedAt: r.context.Now,
+		replica: r, exporter: h.config.Store.NewExporter(source, exported), startedAt: r.context.Now,
 		chunk: wire.SnapshotChunk{From: r.id, To: request.From, StreamID: request.StreamID, AppliedIndex: r.appliedIndex, ExporterID: uint64(h.context.Clock.Now())},
 	}
 	// Another loop may clear spans at any time, so this check follows the exporter's view.

@@ -43,15 +43,17 @@ func (w *backgroundWriter) commitIfFull() error {
 }
 
 func (w *backgroundWriter) commitOperations() error {
-	return w.store.commitInBackground(&w.Batch, func() error {
-		if w.store.clearCount.Load() != w.clearCount {
-			return ErrSpansCleared
-		}
-		if w.requiredHorizons != nil && w.store.GetHorizons() != *w.requiredHorizons {
-			return ErrHorizonsChanged
-		}
-		return nil
-	})
+	return w.store.commitInBackground(&w.Batch, w.checkPrecondition)
+}
+
+func (w *backgroundWriter) checkPrecondition() error {
+	if w.store.clearCount.Load() != w.clearCount {
+		return ErrSpansCleared
+	}
+	if w.requiredHorizons != nil && w.store.GetHorizons() != *w.requiredHorizons {
+		return ErrHorizonsChanged
+	}
+	return nil
 }
 
 // commitInBackground empties rows. It waits while the write buffer is full, which

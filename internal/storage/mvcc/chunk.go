@@ -11,19 +11,48 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
-// chunkHeader starts a chunk that is not empty. Items follow it.
-type chunkHeader struct {
+// A stream of chunks carries a sequence of items. No item is divided between two chunks:
+//
+//	header, { section, { row | block } }, { key list }, end
+type itemKind uint8
+
+const (
+	itemRow itemKind = iota
+	itemBlock
+	itemSection
+	itemKeyList
+	itemHeader
+	itemEnd
+)
+
+// chunkItem has the fields of its kind.
+type chunkItem struct {
+	kind itemKind
+	// key and value are those of a row in Pebble. A block has its stored bytes in value,
+	// and the end has in key the prefix below which the stream is complete.
+	key, value []byte
+	section    *streamSection
+	list       *keyList
+	header     *streamHeader
+}
+
+type streamHeader struct {
 	// horizons are the exporter's.
 	horizons Horizons
 	// listedBelow is a timestamp below which the exporter once had every version.
 	listedBelow hlc.Timestamp
+	// unlistedSpans may have lost deletions to garbage collection, and get no key lists.
+	unlistedSpans []kv.Span
 }
 
-// Code implements codec.Value.
-func (h *chunkHeader) Code(c *codec.Codec) {
-	c.Version("chunk", formatVersion)
-	h.horizons.Code(c)
-	codec.Uint(c, &h.listedBelow)
+// streamSection precedes ascending rows or blocks. A later section overwrites the equal keys of an earlier one.
+type streamSection struct {
+	// keys excludes the rows of the first and last block that do not belong to the stream.
+	keys rowcodec.Bounds
+	// hasBlocks is unset for a section of rows.
+	hasBlocks bool
+	// continuesRun is set if the keys follow those of the previous section, in the same span and sorted run.
+	continuesRun bool
 }
 
 // keyList is the sorted keys of span that exist at the history horizon. So if an
@@ -31,7 +60,7 @@ func (h *chunkHeader) Code(c *codec.Codec) {
 type keyList struct {
 	span kv.Span
 	keys [][]byte
-	// oldLocks lower chunkHeader.listedBelow for their keys.
+	// oldLocks lower streamHeader.listedBelow for their keys.
 	oldLocks []lockedKey
 }
 
@@ -40,64 +69,128 @@ type lockedKey struct {
 	lockTimestamp hlc.Timestamp
 }
 
-// chunkItem is a Pebble key and value, or a keyList.
-type chunkItem struct {
-	key, value []byte
-	list       *keyList
+// Code implements codec.Value.
+func (i *chunkItem) Code(c *codec.Codec) {
+	codec.Uint(c, &i.kind)
+	switch i.kind {
+	case itemRow:
+		c.Bytes(&i.key)
+		c.Bytes(&i.value)
+	case itemBlock:
+		c.Bytes(&i.value)
+	case itemSection:
+		allocateIfNil(&i.section).Code(c)
+	case itemKeyList:
+		allocateIfNil(&i.list).Code(c)
+	case itemHeader:
+		allocateIfNil(&i.header).Code(c)
+	case itemEnd:
+		c.Bytes(&i.key)
+	default:
+		c.Fail("item_kind=%d is unknown", i.kind)
+	}
+}
+
+func allocateIfNil[T any](field **T) *T {
+	if *field == nil {
+		*field = new(T)
+	}
+	return *field
 }
 
 // Code implements codec.Value.
-func (i *chunkItem) Code(c *codec.Codec) {
-	if c.Bytes(&i.key); len(i.key) > 0 {
-		c.Bytes(&i.value)
-		return
+func (h *streamHeader) Code(c *codec.Codec) {
+	c.Version("stream of rows", formatVersion)
+	codec.Uint(c, &h.listedBelow)
+	codec.Slice(c, &h.unlistedSpans, (*kv.Span).Code)
+	h.horizons.Code(c)
+	if slices.ContainsFunc(h.unlistedSpans, kv.Span.IsEmpty) {
+		c.Fail("an unlisted span is empty")
 	}
-	if c.IsDecoding() {
-		i.list = &keyList{}
-	}
-	i.list.span.Code(c)
-	c.BytesSlice(&i.list.keys)
-	codec.Slice(c, &i.list.oldLocks, func(lock *lockedKey, c *codec.Codec) {
+}
+
+// Code implements codec.Value.
+func (s *streamSection) Code(c *codec.Codec) {
+	s.keys.Code(c)
+	c.Bool(&s.hasBlocks)
+	c.Bool(&s.continuesRun)
+}
+
+// Code implements codec.Value.
+func (l *keyList) Code(c *codec.Codec) {
+	l.span.Code(c)
+	c.BytesSlice(&l.keys)
+	codec.Slice(c, &l.oldLocks, func(lock *lockedKey, c *codec.Codec) {
 		c.Bytes(&lock.key)
 		codec.Fixed(c, &lock.lockTimestamp)
 	})
+	if c.IsDecoding() && (l.span.IsEmpty() || !slices.IsSortedFunc(l.keys, bytes.Compare)) {
+		c.Fail("the key list with start=%.200q and end=%.200q has an empty span or unsorted keys", l.span.Start, l.span.End)
+	}
 }
 
-func (i *chunkItem) validateEncoding() error {
-	if i.list != nil {
-		if i.list.span.IsEmpty() || !slices.IsSortedFunc(i.list.keys, bytes.Compare) {
-			return fmt.Errorf("the key list with start=%.200q and end=%.200q has an empty span or unsorted keys", i.list.span.Start, i.list.span.End)
-		}
-		return nil
-	}
-	row, err := rowcodec.DecodeRowKey(i.key)
+// validateRow takes the Pebble key and value of a version, an outcome or a change from
+// another node. Its error does not match ErrCorrupt, because the store is intact.
+func validateRow(key, value []byte) (rowcodec.RowKey, error) {
+	row, err := rowcodec.DecodeRowKey(key)
 	switch {
 	case err != nil:
 	case row.Space == rowcodec.KeyspaceOutcome:
-		_, err = rowcodec.DecodeOutcome(i.value)
+		_, err = rowcodec.DecodeOutcome(value)
 	case row.Space == rowcodec.KeyspaceChange:
-		_, err = rowcodec.DecodeChange(row, i.value)
+		_, err = rowcodec.DecodeChange(row, value)
 	default:
-		_, err = rowcodec.DecodeVersion(row.Timestamp, i.value)
+		_, err = rowcodec.DecodeVersion(row.Timestamp, value)
 	}
-	return err
+	if err != nil {
+		return row, fmt.Errorf("%w: %s", codec.ErrMalformed, err.Error())
+	}
+	return row, nil
 }
 
-// decodeChunk returns items that alias chunk. Its error matches
-// codec.ErrMalformed and not ErrCorrupt, because the store is intact.
-func decodeChunk(chunk []byte) (header chunkHeader, items []chunkItem, err error) {
-	if len(chunk) == 0 {
-		return header, nil, nil
-	}
+// visitItems passes items that alias chunk, until visit returns an error. That of a malformed item matches codec.ErrMalformed.
+func visitItems(chunk []byte, visit func(*chunkItem) error) error {
 	decoder := codec.NewDecoder(chunk)
-	header.Code(decoder)
+	var item chunkItem
 	for len(decoder.Buffer()) > 0 {
-		var item chunkItem
+		item = chunkItem{}
 		item.Code(decoder)
-		if err := item.validateEncoding(); err != nil {
-			decoder.Fail("item_index=%d: %v", len(items), err)
+		if err := decoder.Err(); err != nil {
+			return err
 		}
-		items = append(items, item)
+		if err := visit(&item); err != nil {
+			return err
+		}
 	}
-	return header, items, decoder.Err()
+	return nil
+}
+
+const (
+	// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
+	maxSkipsPerChunk = 16 << 10
+	// A chunk of up to maxPreallocatedChunkBytes, and its last row, need one allocation.
+	maxPreallocatedChunkBytes = 8 << 20
+	// A chunk is allocated for its target size once it has minPreallocatedChunkBytes.
+	minPreallocatedChunkBytes = 4 << 10
+)
+
+// chunkWriter builds one chunk.
+type chunkWriter struct {
+	encoder     codec.Codec
+	targetBytes int
+	// skipCount is the omitted keys and the exhausted bounds.
+	skipCount int
+}
+
+func (w *chunkWriter) countBytes() int { return len(w.encoder.Buffer()) }
+
+func (w *chunkWriter) isFull() bool {
+	return w.countBytes() >= max(w.targetBytes, 1) || w.skipCount >= maxSkipsPerChunk
+}
+
+func (w *chunkWriter) appendItem(item chunkItem) {
+	if fullBytes := min(w.targetBytes, maxPreallocatedChunkBytes) * 9 / 8; w.countBytes() >= minPreallocatedChunkBytes && cap(w.encoder.Buffer()) < fullBytes {
+		w.encoder.Reset(append(make([]byte, 0, fullBytes), w.encoder.Buffer()...))
+	}
+	item.Code(&w.encoder)
 }

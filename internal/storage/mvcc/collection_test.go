@@ -84,9 +84,7 @@ func (s *collectedStore) countRows(keys rowcodec.Bounds) (rowCount int) {
 func (s *collectedStore) importFrom(source *collectedStore, since hlc.Timestamp, targetBytes int) {
 	source.Commit()
 	s.Commit()
-	for _, chunk := range exportAllChunks(s.t, source.store, since, targetBytes) {
-		requireNoError(s.t, s.store.NewImport(chunk, since).Run())
-	}
+	importWholeStream(s.t, s.store, since, exportAllChunks(s.t, source.store, since, targetBytes))
 }
 
 // TestCollectionKeepsReadsAndLeavesNoGarbage compares a collected store, and a
@@ -194,10 +192,12 @@ func TestClearSpansEndsCollectionsAndImports(t *testing.T) {
 	s := openCollectedStore(t)
 	s.Put([]byte("key"), kv.Version{Timestamp: makeTimestamp(2)})
 	s.flushStore()
-	collection, rows := s.startCollection(makeTimestamp(10)), s.store.NewImport(encodeChunk(validVersionRow), 0)
+	collection, rows := s.startCollection(makeTimestamp(10)), s.store.NewImport(makeWholeRequest(0), ImportTarget{})
+	rows.PrepareChunk(encodeChunk(validVersionRow))
 	s.ClearSpans([]kv.Span{{Start: []byte("other")}})
 	requireNoError(t, collection.PublishSpans([]CompleteSpans{wholeStore}))
-	requireErrorIs(t, rows.Run(), ErrSpansCleared)
+	_, err := rows.Run()
+	requireErrorIs(t, err, ErrSpansCleared)
 	requireEqual(t, "version_count", s.countRows(rowcodec.AllVersions), 1)
 	s.collectAll(12)
 	requireEqual(t, "version_count after the next round", s.countRows(rowcodec.AllVersions), 0)
@@ -288,11 +288,9 @@ func TestKeyListDeletesNoVersionThatTheExporterHasYetToStore(t *testing.T) {
 	exporter := source.store.NewExporter(ExportSource{
 		Spans: wholeStore.Spans, Threshold: makeTimestamp(6),
 		LockTimestamps: map[string]hlc.Timestamp{"resolved": makeTimestamp(1), "deleted and locked": makeTimestamp(5)},
-	}, makeTimestamp(1))
+	}, makeWholeRequest(makeTimestamp(1)))
 	defer exporter.Close()
-	for _, chunk := range readAllChunks(t, exporter, 1) {
-		requireNoError(t, receiver.store.NewImport(chunk, makeTimestamp(1)).Run())
-	}
+	importWholeStream(t, receiver.store, makeTimestamp(1), readAllChunks(t, exporter, 1))
 	var keys []string
 	receiver.Scan(kv.Span{}, hlc.MaxTimestamp, false, func(key []byte, _ kv.Version) bool {
 		keys = append(keys, string(key))

@@ -67,8 +67,7 @@ func (r *StoredRow) Code(c *codec.Codec) {
 	if !c.IsDecoding() {
 		return
 	}
-	item := chunkItem{key: r.Key, value: r.Value}
-	if err := item.validateEncoding(); err != nil {
+	if _, err := validateRow(r.Key, r.Value); err != nil {
 		c.Fail("stored row: %v", err)
 	}
 }

@@ -225,13 +225,16 @@ func runLaggingPhase(t *testing.T, schedule *writeSchedule, source, lagging *col
 		source.setCompleteStep(step)
 		if step == resumedStep {
 			lagging.setCompleteStep(0)
-			exporter := source.store.NewExporter(ExportSource{Spans: wholeStore.Spans, Threshold: getStepTimestamp(step)}, since)
+			exporter := source.store.NewExporter(ExportSource{Spans: wholeStore.Spans, Threshold: getStepTimestamp(step)}, makeWholeRequest(since))
+			importer := lagging.store.NewImport(makeWholeRequest(since), ImportTarget{Complete: since})
 			imports.Go(func() {
 				defer exporter.Close()
+				defer importer.Discard()
 				for isDone := false; !isDone; {
 					chunk, isLast, err := exporter.ReadChunk(4 << 10)
 					if err == nil {
-						err = lagging.store.NewImport(chunk, since).Run()
+						importer.PrepareChunk(chunk)
+						_, err = importer.Run()
 					}
 					if isDone = isLast || err != nil; err != nil {
 						t.Error(err)

@@ -57,6 +57,15 @@ func (s *Store) HasSpaceForCheckpoint(byteCount int) bool {
 	return maxBytes == 0 || s.CountBufferedBytes()+s.counters.flushedBytes.Load()+checkpointCopyCount*uint64(byteCount)+minMergeFreeBytes <= maxBytes
 }
 
+// EstimateFreeBytes returns math.MaxUint64 before ReportFreeBytes. It only loads atomics.
+func (s *Store) EstimateFreeBytes() uint64 {
+	maxBytes := s.maxFlushedBytes.Load()
+	if maxBytes == 0 {
+		return math.MaxUint64
+	}
+	return maxBytes - min(s.counters.flushedBytes.Load(), maxBytes)
+}
+
 // HasUnflushedClears reports whether a flush would let merges free the rows that ClearSpans has removed.
 func (s *Store) HasUnflushedClears() bool {
 	return !s.hasLostRows && s.buffers.Load().Active.HasClearedSpans()

@@ -6,17 +6,11 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
-)
-
-const (
-	// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
-	maxSkipsPerChunk = 16 << 10
-	// A chunk of up to maxPreallocatedChunkBytes, and its last row, need one allocation.
-	maxPreallocatedChunkBytes = 8 << 20
 )
 
 // ExportSource is the replica whose rows an Exporter reads.
@@ -31,85 +25,148 @@ type ExportSource struct {
 	IncompleteSpans kv.SpanSet
 }
 
-// Exporter reads versions, outcomes and changes as of its creation.
-type Exporter struct {
-	view   *storeView
-	spans  []kv.Span
-	since  hlc.Timestamp
-	header chunkHeader
-	// remaining is the keys not yet exported, and unlisted those that the key lists
-	// have yet to cover.
-	remaining []rowcodec.Bounds
-	unlisted  []kv.Span
-	oldLocks  []lockedKey
-	isStarted bool
+// ExportRequest selects the rows of one stream.
+type ExportRequest struct {
+	// The stream has the start of Keys, for which rowcodec.Bounds.IsRowInterval holds. It ends after about MaxBytes, and at least one prefix.
+	Keys     rowcodec.Bounds
+	MaxBytes int
+	// It omits versions whose timestamp, and outcomes whose transaction deadline, is below Since.
+	Since hlc.Timestamp
+	// MinTableBytes is the size from which a sorted run of one span is worth a table.
+	MinTableBytes int
+	// ListsKeys adds key lists if a deletion at or above Since may have been collected.
+	ListsKeys bool
 }
 
-// NewExporter returns an exporter of the committed rows of source. It omits versions
-// whose timestamp, and outcomes whose transaction deadline, is below since. If a deletion
-// at or above since may have been collected, key lists follow the rows. It must be closed
-// before the store.
-func (s *Store) NewExporter(source ExportSource, since hlc.Timestamp) *Exporter {
-	e := &Exporter{view: s.openView(), spans: source.Spans, since: since}
+// Exporter reads versions, outcomes and changes as of its creation. It sends the lower tier of large spans
+// as blocks (export_blocks.go), and all else as merged rows.
+type Exporter struct {
+	store   *Store
+	view    *storeView
+	source  ExportSource
+	request ExportRequest
+	header  streamHeader
+	// end is nil until the steps are planned. The stream is complete below it.
+	end []byte
+	// steps are the sections that are not yet exported. The first has blocks left, if it is started and has a table.
+	steps            []exportStep
+	isSectionStarted bool
+	blocks           []block.Handle
+	// exportedBytes is the size of the earlier chunks.
+	exportedBytes int
+	// unlisted is the spans that the key lists have yet to cover.
+	unlisted []kv.Span
+	oldLocks []lockedKey
+}
+
+// NewExporter returns an exporter of the committed rows of source. It does not block, and must be closed before the store.
+func (s *Store) NewExporter(source ExportSource, request ExportRequest) *Exporter {
+	e := &Exporter{store: s, view: s.openView(), source: source, request: request}
 	// The horizons are read after the view, so they cover all that it lacks.
 	e.header.horizons = s.GetHorizons()
-	outcomes := rowcodec.Bounds{Lower: rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(max(since, e.header.horizons.Outcome)), nil), Upper: rowcodec.AllOutcomes.Upper}
-	e.remaining = append([]rowcodec.Bounds{outcomes}, rowcodec.MakeVersionBounds(source.Spans)...)
-	e.remaining = append(e.remaining, rowcodec.MakeChangeBounds(max(since, e.header.horizons.Change), hlc.MaxTimestamp))
-	if deletion := e.header.horizons.Deletion; deletion != 0 && deletion >= since {
-		spans := kv.MakeSpanSet(source.Spans).RemoveSpans(source.IncompleteSpans)
-		e.unlisted, e.header.listedBelow = slices.Clone(spans.ListSpans()), min(deletion, source.Threshold)
-		for _, key := range slices.Sorted(maps.Keys(source.LockTimestamps)) {
-			if lockTimestamp := source.LockTimestamps[key]; lockTimestamp < e.header.listedBelow && spans.Contains([]byte(key)) {
-				e.oldLocks = append(e.oldLocks, lockedKey{key: []byte(key), lockTimestamp: lockTimestamp})
-			}
-		}
-	}
 	return e
 }
 
-// ReadChunk returns the next rows, for Store.NewImport. The chunk ends with the
-// row that reaches targetBytes, or earlier after many omitted keys. Only the
-// last one has no rows without being empty.
+// ReadChunk returns the next items, for an Import. The chunk ends with the row or block that
+// reaches targetBytes, or earlier after many omitted keys, so it can be empty.
 func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err error) {
-	if !e.isStarted {
-		// A slow receiver must not keep whole buffers in memory.
-		e.view.copyBuffers(e.remaining)
-		e.isStarted = true
+	writer := &chunkWriter{targetBytes: targetBytes}
+	if e.end == nil {
+		err = e.startStream(writer)
 	}
-	writer := chunkWriter{header: e.header, targetBytes: targetBytes}
-	for err == nil && len(e.remaining)+len(e.unlisted) > 0 && !writer.isFull() {
-		if len(e.remaining) > 0 {
-			e.view.minTimestamp = e.since
-			err = e.view.iterateBounds(e.remaining[0], func(iterator *mergedIterator) error { return e.exportRows(iterator, &writer) })
-		} else {
-			e.view.minTimestamp = 0
-			err = e.view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, e.unlisted[0]), func(iterator *mergedIterator) error { return e.listKeys(iterator, &writer) })
+	for err == nil && len(e.steps)+len(e.unlisted) > 0 && !writer.isFull() {
+		switch {
+		case len(e.steps) == 0:
+			e.view.minTimestamp, e.view.omitsLowerTier = 0, false
+			err = e.view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, e.unlisted[0]), func(iterator *mergedIterator) error { return e.listKeys(iterator, writer) })
+		case e.steps[0].hasBlocks:
+			err = e.exportBlocks(writer)
+		default:
+			e.view.minTimestamp, e.view.omitsLowerTier = e.request.Since, e.steps[0].followsBlocks
+			err = e.view.iterateBounds(e.steps[0].keys, func(iterator *mergedIterator) error { return e.exportRows(iterator, writer) })
 		}
 	}
-	if done = len(e.remaining)+len(e.unlisted) == 0; done {
-		writer.writeHeader()
+	if done = err == nil && len(e.steps)+len(e.unlisted) == 0; done {
+		writer.appendItem(chunkItem{kind: itemEnd, key: e.end})
 	}
-	return writer.encoder.Buffer(), done && err == nil, err
+	e.exportedBytes += writer.countBytes()
+	return writer.encoder.Buffer(), done, err
 }
 
-// exportRows consumes the first remaining bounds until the chunk is full.
+func (e *Exporter) startStream(writer *chunkWriter) error {
+	if err := e.planSteps(); err != nil {
+		return e.store.latch.RecordError(err)
+	}
+	var keys []rowcodec.Bounds
+	for _, step := range e.steps {
+		if !step.hasBlocks {
+			keys = append(keys, step.keys)
+		}
+	}
+	// A slow receiver must not keep whole buffers in memory.
+	e.view.copyBuffers(keys)
+	e.planKeyLists()
+	writer.appendItem(chunkItem{kind: itemHeader, header: &e.header})
+	return nil
+}
+
+func (e *Exporter) planKeyLists() {
+	deletion := e.header.horizons.Deletion
+	if deletion == 0 || deletion < e.request.Since {
+		return
+	}
+	e.header.listedBelow = min(deletion, e.source.Threshold)
+	spans := kv.MakeSpanSet(e.selectExportedParts(e.source.Spans)).RemoveSpans(e.source.IncompleteSpans)
+	if !e.request.ListsKeys {
+		e.header.unlistedSpans = spans.ListSpans()
+		return
+	}
+	e.unlisted = slices.Clone(spans.ListSpans())
+	for _, key := range slices.Sorted(maps.Keys(e.source.LockTimestamps)) {
+		if lockTimestamp := e.source.LockTimestamps[key]; lockTimestamp < e.header.listedBelow && spans.Contains([]byte(key)) {
+			e.oldLocks = append(e.oldLocks, lockedKey{key: []byte(key), lockTimestamp: lockTimestamp})
+		}
+	}
+}
+
+// selectExportedParts returns the parts of spans whose versions are within the stream.
+func (e *Exporter) selectExportedParts(spans []kv.Span) (parts []kv.Span) {
+	for _, keys := range rowcodec.MakeVersionBounds(spans) {
+		if keys = keys.Intersect(rowcodec.Bounds{Lower: e.request.Keys.Lower, Upper: e.end}); !keys.IsEmpty() {
+			parts = append(parts, keys.GetVersionSpan())
+		}
+	}
+	return parts
+}
+
+// startSection precedes each row or block of the first step.
+func (e *Exporter) startSection(writer *chunkWriter) {
+	if !e.isSectionStarted {
+		e.isSectionStarted = true
+		writer.appendItem(chunkItem{kind: itemSection, section: &e.steps[0].streamSection})
+	}
+}
+
+func (e *Exporter) finishStep() { e.steps, e.isSectionStarted = e.steps[1:], false }
+
+// exportRows consumes the first step until the chunk is full. It ends the stream early if that has more bytes than its plan expected.
 func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) error {
+	step := &e.steps[0]
 	for valid := iterator.First(); valid; {
 		if writer.isFull() {
-			e.remaining[0].Lower = copyBytes(iterator.Key())
+			step.keys.Lower = copyBytes(iterator.Key())
 			return nil
 		}
 		row, err := rowcodec.DecodeRowKey(iterator.Key())
 		if err != nil {
 			return err
 		}
-		if next := findNextOwnRow(e.spans, row); next != nil {
+		if next := findNextOwnRow(e.source.Spans, row); next != nil {
 			writer.skipCount++
 			valid = iterator.SeekGE(next)
 			continue
 		}
-		if row.Timestamp < e.since {
+		if row.Timestamp < e.request.Since {
 			// The other rows of this prefix are older still.
 			writer.skipCount++
 			valid = iterator.NextPrefix()
@@ -119,12 +176,25 @@ func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) err
 		if err != nil {
 			return err
 		}
+		e.startSection(writer)
 		writer.appendItem(chunkItem{key: iterator.Key(), value: value})
-		valid = iterator.Next()
+		if !step.followsBlocks && e.exportedBytes+writer.countBytes() >= e.request.MaxBytes {
+			e.endAfterPrefix(rowcodec.GetPrefix(iterator.Key()))
+		}
+		valid = iterator.Next() && rowcodec.CompareKeys(iterator.Key(), e.end) < 0
 	}
-	e.remaining = e.remaining[1:]
+	e.finishStep()
 	writer.skipCount++
 	return nil
+}
+
+// endAfterPrefix takes a prefix of the first step.
+func (e *Exporter) endAfterPrefix(prefix []byte) {
+	if end := rowcodec.MakePrefixSuccessor(prefix); rowcodec.CompareKeys(end, e.end) < 0 {
+		e.end, e.steps = end, e.steps[:1]
+		e.steps[0].keys.Upper = end
+		e.unlisted = e.selectExportedParts(e.unlisted)
+	}
 }
 
 // findNextOwnRow returns where to continue after an outcome or a change outside spans,
@@ -151,7 +221,7 @@ func (e *Exporter) listKeys(iterator *mergedIterator, writer *chunkWriter) error
 		for ; len(e.oldLocks) > 0 && list.span.Contains(e.oldLocks[0].key); e.oldLocks = e.oldLocks[1:] {
 			list.oldLocks = append(list.oldLocks, e.oldLocks[0])
 		}
-		writer.appendItem(chunkItem{list: list})
+		writer.appendItem(chunkItem{kind: itemKeyList, list: list})
 	}()
 	for valid := iterator.First(); valid; {
 		row, err := rowcodec.DecodeRowKey(iterator.Key())
@@ -188,28 +258,3 @@ func (e *Exporter) listKeys(iterator *mergedIterator, writer *chunkWriter) error
 
 // Close releases the snapshot.
 func (e *Exporter) Close() { e.view.closeView() }
-
-// chunkWriter builds one chunk.
-type chunkWriter struct {
-	encoder     codec.Codec
-	header      chunkHeader
-	targetBytes int
-	// skipCount is the omitted keys and the exhausted bounds.
-	skipCount int
-}
-
-func (w *chunkWriter) isFull() bool {
-	return len(w.encoder.Buffer()) >= max(w.targetBytes, 1) || w.skipCount >= maxSkipsPerChunk
-}
-
-func (w *chunkWriter) writeHeader() {
-	if len(w.encoder.Buffer()) == 0 {
-		w.encoder.Reset(make([]byte, 0, min(max(w.targetBytes, 0), maxPreallocatedChunkBytes)*9/8))
-		w.header.Code(&w.encoder)
-	}
-}
-
-func (w *chunkWriter) appendItem(item chunkItem) {
-	w.writeHeader()
-	item.Code(&w.encoder)
-}

@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,9 +13,33 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
 var wholeStore = CompleteSpans{Spans: []kv.Span{{}}, Complete: hlc.MaxTimestamp}
+
+// makeWholeRequest returns a request for one stream of all keys, whose sections become tables from 1 KiB on.
+func makeWholeRequest(since hlc.Timestamp) ExportRequest {
+	return ExportRequest{Keys: rowcodec.AllRows, MaxBytes: 1 << 30, Since: since, MinTableBytes: 1 << 10, ListsKeys: true}
+}
+
+// importChunks runs one stream, and returns the result of its last chunk or the first error.
+func importChunks(store *Store, request ExportRequest, target ImportTarget, chunks ...[]byte) (end []byte, err error) {
+	importer := store.NewImport(request, target)
+	defer importer.Discard()
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		importer.PrepareChunk(chunks[index])
+		end, err = importer.Run()
+	}
+	return end, err
+}
+
+func importWholeStream(t testReporter, store *Store, since hlc.Timestamp, chunks [][]byte) {
+	t.Helper()
+	end, err := importChunks(store, makeWholeRequest(since), ImportTarget{Complete: since}, chunks...)
+	requireNoError(t, err)
+	requireEqual(t, "end", end, rowcodec.AllRows.Upper)
+}
 
 func readAllChunks(t testReporter, exporter *Exporter, targetBytes int) (chunks [][]byte) {
 	t.Helper()
@@ -28,7 +54,7 @@ func readAllChunks(t testReporter, exporter *Exporter, targetBytes int) (chunks 
 
 func exportAllChunks(t testReporter, store *Store, since hlc.Timestamp, targetBytes int) [][]byte {
 	t.Helper()
-	exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans, Threshold: hlc.MaxTimestamp}, since)
+	exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans, Threshold: hlc.MaxTimestamp}, makeWholeRequest(since))
 	defer exporter.Close()
 	return readAllChunks(t, exporter, targetBytes)
 }
@@ -54,30 +80,49 @@ func TestReadChunkReturnsEarlyAfterManyOmittedKeys(t *testing.T) {
 	}
 	session.Put([]byte("recent"), makeVersion(2, "value"))
 	session.Commit()
-	lastRow := chunkItem{key: rowcodec.AppendVersionKey(nil, []byte("recent"), 2), value: []byte("\x01value")}
-	requireEqual(t, "chunks", exportAllChunks(t, store, 2, 1<<20), [][]byte{nil, encodeChunk(lastRow)})
+	chunks := exportAllChunks(t, store, 2, 1<<20)
+	requireEqual(t, "chunk_count", len(chunks), 2)
+	requireEqual(t, "rows of the first chunk", collectRows(t, chunks[:1]), map[string]string{})
+	requireEqual(t, "rows", collectRows(t, chunks), map[string]string{string(rowcodec.AppendVersionKey(nil, []byte("recent"), 2)): "\x01value"})
 }
 
-func encodeChunk(rows ...chunkItem) []byte {
+func encodeItems(items ...chunkItem) []byte {
 	var writer chunkWriter
-	writer.writeHeader()
-	for _, row := range rows {
-		writer.appendItem(row)
+	for _, item := range items {
+		writer.appendItem(item)
 	}
 	return writer.encoder.Buffer()
 }
 
+// encodeChunk returns a whole stream, which starts with a section of rows.
+func encodeChunk(items ...chunkItem) []byte {
+	return encodeItems(slices.Concat([]chunkItem{headerItem, makeSectionItem(false)}, items, []chunkItem{{kind: itemEnd, key: rowcodec.AllRows.Upper}})...)
+}
+
+func makeSectionItem(hasBlocks bool) chunkItem {
+	return chunkItem{kind: itemSection, section: &streamSection{keys: rowcodec.AllRows, hasBlocks: hasBlocks}}
+}
+
 var (
+	headerItem      = chunkItem{kind: itemHeader, header: &streamHeader{}}
 	validVersionRow = chunkItem{key: rowcodec.AppendVersionKey(nil, []byte("key"), 1), value: []byte("\x01value")}
+	largeVersionRow = chunkItem{key: rowcodec.AppendVersionKey(nil, []byte("large"), 1), value: bytes.Repeat([]byte{1}, 2<<10)}
 	validOutcomeRow = chunkItem{key: rowcodec.AppendOutcomeKey(nil, 0, nil, kv.TransactionID{Deadline: 1}), value: rowcodec.AppendOutcomeValue(nil, 2)}
 	malformedChunks = map[string][]byte{
-		"unknown version": {formatVersion + 1},
+		"unknown version": {byte(itemHeader), formatVersion + 1},
+		"unknown kind":    encodeChunk(validVersionRow, chunkItem{kind: itemEnd + 1}),
 		"truncated":       encodeChunk(validVersionRow)[:10],
+		"no header":       encodeItems(makeSectionItem(false), validVersionRow),
+		"no section":      encodeItems(headerItem, validVersionRow),
+		"second end":      encodeChunk(validVersionRow, chunkItem{kind: itemEnd, key: rowcodec.AllRows.Upper}),
+		"end at start":    encodeItems(headerItem, chunkItem{kind: itemEnd, key: rowcodec.AllRows.Lower}),
 		"metadata row":    encodeChunk(validVersionRow, chunkItem{key: rowcodec.AppendPrefix(nil, rowcodec.KeyspaceMetadata, []byte("key"))}),
 		"missing suffix":  encodeChunk(validVersionRow, chunkItem{key: rowcodec.AppendPrefix(nil, rowcodec.KeyspaceVersion, []byte("a long enough key"))}),
 		"unknown marker":  encodeChunk(validOutcomeRow, chunkItem{key: validVersionRow.key, value: []byte{2}}),
-		"unsorted list":   encodeChunk(chunkItem{list: &keyList{keys: [][]byte{{2}, {1}}}}),
+		"unsorted list":   encodeChunk(chunkItem{kind: itemKeyList, list: &keyList{keys: [][]byte{{2}, {1}}}}),
+		"unsorted table":  encodeChunk(largeVersionRow, validVersionRow),
 		"short outcome":   encodeChunk(validVersionRow, chunkItem{key: validOutcomeRow.key, value: []byte{2}}),
+		"short block":     encodeChunk(makeSectionItem(true), chunkItem{kind: itemBlock, value: []byte{1}}),
 	}
 )
 
@@ -85,48 +130,48 @@ func TestImportRejectsMalformedChunks(t *testing.T) {
 	for name, chunk := range malformedChunks {
 		t.Run(name, func(t *testing.T) {
 			store, _ := openTestSession(t, vfs.NewMem())
-			requireErrorIs(t, store.NewImport(chunk, 0).Run(), codec.ErrMalformed)
+			_, err := importChunks(store, makeWholeRequest(0), ImportTarget{}, chunk)
+			requireErrorIs(t, err, codec.ErrMalformed)
+			requireEqual(t, "rows", readStoredRows(t, store), map[string]string{})
 		})
 	}
 }
 
 // FuzzImport requires that a rejected chunk adds nothing, and that the store
-// holds exactly the rows of an accepted one, and the deletions of its key lists.
+// holds only the rows of an accepted one, and the deletions of its key lists.
 func FuzzImport(f *testing.F) {
 	f.Add(encodeChunk(validOutcomeRow, validVersionRow))
-	f.Add(encodeChunk(validVersionRow, chunkItem{list: &keyList{keys: [][]byte{[]byte("key")}}}))
+	f.Add(encodeChunk(validVersionRow, largeVersionRow))
+	f.Add(encodeChunk(validVersionRow, chunkItem{kind: itemKeyList, list: &keyList{keys: [][]byte{[]byte("key")}}}))
 	for _, chunk := range malformedChunks {
 		f.Add(chunk)
 	}
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		store, _ := openTestSession(t, vfs.NewMem())
-		if store.NewImport(chunk, 0).Run() != nil {
-			requireEqual(t, "chunks", exportAllChunks(t, store, 0, 64), [][]byte{encodeChunk()})
+		if _, err := importChunks(store, makeWholeRequest(0), ImportTarget{}, chunk); err != nil {
+			requireEqual(t, "rows", readStoredRows(t, store), map[string]string{})
 			return
 		}
 		requireNoError(t, store.Flush())
-		_, items, err := decodeChunk(chunk)
-		requireNoError(t, err)
-		expected, stored, hasKeyList := map[string]string{}, readStoredRows(t, store), false
-		for _, item := range items {
-			if hasKeyList = hasKeyList || item.list != nil; item.list == nil {
-				expected[string(item.key)] = string(item.value)
+		isSent, hasKeyList := map[[2]string]bool{}, false
+		requireNoError(t, visitItems(chunk, func(item *chunkItem) error {
+			hasKeyList = hasKeyList || item.kind == itemKeyList
+			isSent[[2]string{string(item.key), string(item.value)}] = true
+			return nil
+		}))
+		for key, value := range readStoredRows(t, store) {
+			if !isSent[[2]string{key, value}] && (!hasKeyList || value != "") {
+				t.Fatalf("key=%x has value=%x, which the chunk lacks", key, value)
 			}
 		}
-		for key, value := range stored {
-			if hasKeyList && value == "" {
-				expected[key] = ""
-			}
-		}
-		requireEqual(t, "rows", stored, expected)
 	})
 }
 
-// readStoredRows returns all versions and outcomes, also those below the horizons.
+// readStoredRows returns all versions, outcomes and changes, also those below the horizons.
 func readStoredRows(t *testing.T, store *Store) map[string]string {
 	view, values := store.openView(), map[string]string{}
 	defer view.closeView()
-	for _, keys := range []rowcodec.Bounds{rowcodec.AllOutcomes, rowcodec.AllVersions} {
+	for _, keys := range []rowcodec.Bounds{rowcodec.AllOutcomes, rowcodec.AllVersions, rowcodec.AllChanges} {
 		requireNoError(t, view.iterateBounds(keys, func(iterator *mergedIterator) error {
 			for valid := iterator.First(); valid; valid = iterator.Next() {
 				value, err := iterator.ValueAndErr()
@@ -141,16 +186,29 @@ func readStoredRows(t *testing.T, store *Store) map[string]string {
 	return values
 }
 
-func collectRows(t *testing.T, chunks [][]byte) map[string]string {
-	values := map[string]string{}
-	for _, chunk := range chunks {
-		_, items, err := decodeChunk(chunk)
-		requireNoError(t, err)
-		for _, item := range items {
-			values[string(item.key)] = string(item.value)
-		}
-	}
+// collectRows includes all rows of the blocks.
+func collectRows(t testReporter, chunks [][]byte) map[string]string {
+	values, err := decodeExportedRows(slices.Concat(chunks...))
+	requireNoError(t, err)
 	return values
+}
+
+func decodeExportedRows(chunk []byte) (values map[string]string, err error) {
+	values = map[string]string{}
+	return values, visitItems(chunk, func(item *chunkItem) (err error) {
+		var stored sstwriter.StoredBlock
+		switch item.kind {
+		case itemRow:
+			values[string(item.key)] = string(item.value)
+		case itemBlock:
+			err = stored.DecodeBlock(item.value)
+		default:
+		}
+		for _, row := range stored.Rows {
+			values[string(row.Key)] = string(row.Value)
+		}
+		return err
+	})
 }
 
 func TestExportReadsNoTableWithOnlyOlderVersions(t *testing.T) {
@@ -169,7 +227,7 @@ func TestExportReadsNoTableWithOnlyOlderVersions(t *testing.T) {
 	session.ClearSpans([]kv.Span{kv.MakePointSpan(makeNumberedKey(0))})
 	session.Commit()
 	requireNoError(t, store.Flush())
-	exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeTimestamp(runCount))
+	exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeWholeRequest(makeTimestamp(runCount)))
 	defer exporter.Close()
 	meter.readBytes.Store(0)
 	requireEqual(t, "row_count", len(collectRows(t, readAllChunks(t, exporter, 1<<20))), keyCount-1)

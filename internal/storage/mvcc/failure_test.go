@@ -115,7 +115,7 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 		"reverse scan": func(_ *Store, s *Session) { s.Scan(kv.Span{}, hlc.MaxTimestamp, true, visitAll) },
 		"find newer":   func(_ *Store, s *Session) { s.FindNewerKey(MakeUnlimitedPiece(), kv.Span{}, 0) },
 		"export": func(store *Store, _ *Session) {
-			exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans}, 0)
+			exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeWholeRequest(0))
 			defer exporter.Close()
 			if _, _, err := exporter.ReadChunk(1 << 20); err != nil {
 				panic(err)

@@ -69,7 +69,7 @@ func (s *Store) ingestFlush(buffer *writebuffer.Buffer, tables []stagedTable) er
 		time.Sleep(mergePollInterval)
 	}
 	for _, lock := range s.ingestionLocks.listFlushLocks(buffer) {
-		lock.lockForFlush(buffer.GetView())
+		lock.lockBeforeMerges(buffer.GetView().OverlapsBounds)
 		defer lock.unlock()
 	}
 	deletions, err := s.writeMiddleTierDeletions(buffer)

@@ -23,7 +23,9 @@ type flushWriter struct {
 	rows writebuffer.SortedRows
 	// newest is the highest timestamp of a version, in Pebble or written so far.
 	newest hlc.Timestamp
-	tables []stagedTable
+	// expectsOlderVersions is set if an Ingestion may add what the rows overwrite.
+	expectsOlderVersions bool
+	tables               []stagedTable
 	// addedMetadata is the rows that the flush itself writes, in key order.
 	addedMetadata writebuffer.SortedRows
 	log           keyLogWriter
@@ -35,7 +37,7 @@ type flushWriter struct {
 func (s *Store) writeTables(buffer *writebuffer.Buffer) (tables []stagedTable, err error) {
 	w := &flushWriter{Store: s, rows: buffer.SortAllRows(), newest: hlc.Timestamp(s.newestFlushed.Load())}
 	w.log = keyLogWriter{log: &s.keyLog, putRow: w.addMetadata}
-	w.addedMetadata = w.rows.SelectNoRows()
+	w.addedMetadata, w.expectsOlderVersions = w.rows.SelectNoRows(), s.incompleteFlushCount.Add(-1) >= 0
 	if w.rows.HasClearedSpans() {
 		s.versionCache.removeAllRows()
 	}
@@ -47,7 +49,7 @@ func (s *Store) writeTables(buffer *writebuffer.Buffer) (tables []stagedTable, e
 	if err := w.writeRowTables(); err != nil {
 		return nil, err
 	}
-	s.newestFlushed.Store(uint64(w.newest))
+	s.raiseNewestFlushed(w.newest)
 	w.log.finishRow()
 	w.addMetadata(newestFlushedKey, binary.BigEndian.AppendUint64(nil, uint64(w.newest)))
 	err = w.writeMetadataTables(w.rows.SelectRows(rowcodec.AllMetadata).MergeRows(w.addedMetadata))
@@ -108,14 +110,34 @@ func (s *Store) writeMiddleTierDeletions(buffer *writebuffer.Buffer) ([]stagedTa
 }
 
 func (s *Store) loadNewestFlushed() error {
-	stored, found, err := s.getValue(newestFlushedKey)
-	if found && err == nil {
-		var newest uint64
-		newest, err = rowcodec.DecodeUint64("the newest flushed timestamp", stored)
-		s.newestFlushed.Store(newest)
+	for _, key := range [][]byte{newestFlushedKey, newestIngestedKey} {
+		stored, found, err := s.getValue(key)
+		if found && err == nil {
+			var newest uint64
+			newest, err = rowcodec.DecodeUint64("the newest flushed timestamp", stored)
+			s.raiseNewestFlushed(hlc.Timestamp(newest))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	// No later value of newestIngestedKey may be below the present one.
+	s.ingestions.durableNewest = hlc.Timestamp(s.newestFlushed.Load())
+	return nil
 }
+
+func (s *Store) raiseNewestFlushed(minimum hlc.Timestamp) {
+	for {
+		current := s.newestFlushed.Load()
+		if s.newestFlushed.CompareAndSwap(current, max(current, uint64(minimum))) {
+			return
+		}
+	}
+}
+
+// ExpectOlderVersions makes the next two flushes count each Put as an overwrite, even of a key that is new to
+// the store. A replica repeats the call while it lacks rows, so that no merge overlooks the garbage among those.
+func (s *Store) ExpectOlderVersions() { s.incompleteFlushCount.Store(2) }
 
 func (w *flushWriter) writeTable(target tier, rows writebuffer.SortedRows, cleared []rowcodec.Bounds) error {
 	if rows.CountRows() == 0 && len(cleared) == 0 {
@@ -186,6 +208,8 @@ func (w *flushWriter) indexFirstRows(rows []rowcodec.Row, garbage *garbageSummar
 	for _, r := range rows {
 		hashes = append(hashes, hashFilterKey(rowcodec.GetPrefix(r.GetKey())))
 	}
+	w.ingestions.cacheMutex.Lock()
+	defer w.ingestions.cacheMutex.Unlock()
 	newMask := w.keyFilter.Load().addHashes(hashes)
 	w.filterBuilder.passFlushedHashes(hashes)
 	w.log.addHashes(hashes)
@@ -197,7 +221,7 @@ func (w *flushWriter) indexFirstRows(rows []rowcodec.Row, garbage *garbageSummar
 		}
 		timestamp := rowcodec.GetVersionTimestamp(key)
 		w.newest = max(w.newest, timestamp)
-		if !isNewKey && !r.IsInsertion() {
+		if (!isNewKey || w.expectsOlderVersions) && !r.IsInsertion() {
 			garbage.addRows(1, timestamp, timestamp)
 			garbage.overwrites.addRow(key, r.GetValue())
 		}

@@ -2,78 +2,263 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
-// Import adds one chunk of an Exporter to a store. It only adds facts, so a
-// stream of chunks may stop anywhere.
-type Import struct {
-	writer backgroundWriter
-	chunk  []byte
-	since  hlc.Timestamp
-	// IncompleteSpans may lack versions below since, so none of theirs is dropped.
+// ErrKeyListsRequired reports that the store has a version whose deletion the exporter
+// may have collected. The Import has added nothing, and a stream with key lists must replace it.
+var ErrKeyListsRequired = errors.New("the import requires key lists")
+
+// ErrNoSpaceForTables reports that the tables of an Import would take the space of the flushes.
+var ErrNoSpaceForTables = errors.New("the disk has no space for imported tables")
+
+// ImportTarget is the replica that an Import fills.
+type ImportTarget struct {
+	// The store has every version below Complete, so it drops the stream's. They would reappear if their deletion was collected here.
+	Complete hlc.Timestamp
+	// IncompleteSpans are exempt from that.
 	IncompleteSpans kv.SpanSet
 }
 
-// NewImport does not block. The store must be complete below since: it drops
-// older versions, which would reappear if their deletion was collected here.
-func (s *Store) NewImport(chunk []byte, since hlc.Timestamp) *Import {
-	return &Import{writer: s.newBackgroundWriter(), chunk: chunk, since: since}
+// Import adds the stream of an Exporter to a store. Blocks and large sections of rows become tables, which
+// are installed at its end. The other rows go to the write buffer. It only adds facts, so it may stop anywhere.
+//
+// It is used by one goroutine at a time, and ends with Discard.
+type Import struct {
+	request ExportRequest
+	target  ImportTarget
+	writer  backgroundWriter
+	tables  *Ingestion
+	// chunk is what Run has yet to decode.
+	chunk []byte
+	// header and section are the latest of their kinds, and end is the key of the last item.
+	header  *streamHeader
+	section *streamSection
+	end     []byte
+	// sectionRows are kept until their size shows whether they fill a table, which sets isSectionInTable.
+	sectionRows      []byte
+	isSectionInTable bool
+	// uncommittedRows and lists wait for commitChunk.
+	uncommittedRows  []byte
+	lists            []*keyList
+	block            sstwriter.StoredBlock
+	reusedBlockCount int
 }
 
-// Run commits the rows, and blocks while flushes are behind. A malformed chunk
-// adds nothing. After ErrSpansCleared the chunk may be imported again.
-func (i *Import) Run() error {
-	header, items, err := decodeChunk(i.chunk)
-	if err != nil {
-		return fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(i.chunk), err)
+// NewImport does not block. request is that of the Exporter.
+func (s *Store) NewImport(request ExportRequest, target ImportTarget) *Import {
+	return &Import{request: request, target: target, writer: s.newBackgroundWriter(), tables: s.NewIngestion()}
+}
+
+// PrepareChunk precedes each Run, and does not block. A later ClearSpans or InterruptCollection makes that
+// Run return ErrSpansCleared. It may then be repeated, with a chunk of nil.
+func (i *Import) PrepareChunk(chunk []byte) {
+	i.chunk, i.writer = chunk, i.writer.store.newBackgroundWriter()
+}
+
+// Run adds the chunk, and blocks while flushes are behind. After the last one it returns the
+// prefix below which the request is complete. The error of a malformed stream matches codec.ErrMalformed.
+func (i *Import) Run() (end []byte, err error) {
+	s, chunk := i.writer.store, i.chunk
+	i.chunk = nil
+	if (i.tables.table != nil || len(i.tables.tables) > 0) && s.lacksSpaceForOutput(len(chunk)+minMergeFreeBytes) {
+		return nil, ErrNoSpaceForTables
 	}
-	i.writer.store.waitForRevokedMerge()
-	err = i.writer.store.commitHorizons(header.horizons)
-	for index := 0; index < len(items) && err == nil; index++ {
-		if item := &items[index]; item.list != nil {
-			err = i.deleteUnlistedKeys(item.list, header.listedBelow)
-		} else if rowcodec.Keyspace(item.key[0]) != rowcodec.KeyspaceVersion || rowcodec.GetVersionTimestamp(item.key) >= i.since ||
-			i.IncompleteSpans.Contains(rowcodec.TrimPrefix(rowcodec.GetPrefix(item.key))) {
-			i.writer.PutRow(item.key, item.value)
-			err = i.writer.commitIfFull()
+	err = visitItems(chunk, i.addItem)
+	if errors.Is(err, sstwriter.ErrKeyOrder) || errors.Is(err, sstwriter.ErrMalformedBlock) {
+		err = fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	}
+	if err == nil {
+		err = i.commitChunk()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("import chunk with chunk_bytes=%d: %w", len(chunk), err)
+	}
+	return i.end, nil
+}
+
+// CountReusedBlocks returns how many blocks were written as the exporter had stored them.
+func (i *Import) CountReusedBlocks() int { return i.reusedBlockCount }
+
+// Discard removes the tables of an incomplete stream. It may block.
+func (i *Import) Discard() { i.tables.Discard() }
+
+func (i *Import) addItem(item *chunkItem) error {
+	isContent := item.kind == itemRow || item.kind == itemBlock
+	if (item.kind == itemHeader) != (i.header == nil) || i.end != nil || isContent && (i.section == nil || i.section.hasBlocks != (item.kind == itemBlock)) {
+		return fmt.Errorf("%w: item_kind=%d is out of order", codec.ErrMalformed, item.kind)
+	}
+	switch item.kind {
+	case itemHeader:
+		i.header = item.header
+		return i.checkUnlistedSpans()
+	case itemRow:
+		return i.addRow(item.key, item.value)
+	case itemBlock:
+		return i.addBlock(item.value)
+	case itemSection:
+		item.section.keys = item.section.keys.Intersect(i.request.Keys)
+		return i.replaceSection(item.section)
+	case itemKeyList:
+		i.lists = append(i.lists, item.list)
+		return nil
+	default:
+		if !(rowcodec.Bounds{Lower: i.request.Keys.Lower, Upper: item.key}).IsRowInterval() || rowcodec.CompareKeys(item.key, i.request.Keys.Upper) > 0 {
+			return fmt.Errorf("%w: end=%x is no prefix within lower=%x and upper=%x", codec.ErrMalformed, item.key, i.request.Keys.Lower, i.request.Keys.Upper)
 		}
+		i.end = copyBytes(item.key)
+		return i.replaceSection(nil)
+	}
+}
+
+func (i *Import) replaceSection(next *streamSection) error {
+	i.uncommittedRows = append(i.uncommittedRows, i.sectionRows...)
+	i.section, i.sectionRows, i.isSectionInTable = next, i.sectionRows[:0], next != nil && next.hasBlocks
+	if next != nil && next.continuesRun {
+		return nil
+	}
+	return i.tables.EndTable()
+}
+
+// acceptRow reports whether the store keeps a row of the present section.
+func (i *Import) acceptRow(key, value []byte) (isAccepted bool, err error) {
+	row, err := validateRow(key, value)
+	isOld := row.Space == rowcodec.KeyspaceVersion && row.Timestamp < i.target.Complete && !i.target.IncompleteSpans.Contains(row.Key)
+	return err == nil && !isOld, err
+}
+
+func (i *Import) addRow(key, value []byte) error {
+	if isAccepted, err := i.acceptRow(key, value); !isAccepted || !i.section.keys.Contains(key) {
+		return err
+	}
+	if i.isSectionInTable {
+		return i.tables.PutRow(key, value)
+	}
+	i.sectionRows = rowcodec.AppendRow(i.sectionRows, key, value)
+	if len(i.sectionRows) < i.request.MinTableBytes {
+		return nil
+	}
+	rows := i.sectionRows
+	i.sectionRows, i.isSectionInTable = rows[:0], true
+	return visitEncodedRows(rows, i.tables.PutRow)
+}
+
+func visitEncodedRows(rows []byte, visit func(key, value []byte) error) error {
+	for len(rows) > 0 {
+		row := rowcodec.Row(rows).TrimRow()
+		if err := visit(row.GetKey(), row.GetValue()); err != nil {
+			return err
+		}
+		rows = rows[len(row):]
+	}
+	return nil
+}
+
+// addBlock keeps the stored bytes, unless the block has a row that the store must not get.
+func (i *Import) addBlock(stored []byte) error {
+	if err := i.block.DecodeBlock(stored); err != nil {
+		return err
+	}
+	rows, keys := i.block.Rows, i.section.keys.Intersect(rowcodec.AllVersions)
+	isWhole := keys.Contains(rows[0].Key) && keys.Contains(rows[len(rows)-1].Key)
+	for index := 0; index < len(rows) && isWhole; index++ {
+		isWhole, _ = i.acceptRow(rows[index].Key, rows[index].Value) // addRow repeats any error.
+	}
+	if isWhole {
+		i.reusedBlockCount++
+		return i.tables.putBlock(&i.block)
+	}
+	for _, row := range rows {
+		if !keys.Contains(row.Key) {
+			continue
+		}
+		if err := i.addRow(row.Key, row.Value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitChunk changes the store. Each of its steps may be repeated.
+func (i *Import) commitChunk() error {
+	if i.header == nil {
+		return nil
+	}
+	s := i.writer.store
+	s.waitForRevokedMerge()
+	err := s.commitHorizons(i.header.horizons)
+	if err == nil {
+		err = visitEncodedRows(i.uncommittedRows, func(key, value []byte) error {
+			i.writer.PutRow(key, value)
+			return i.writer.commitIfFull()
+		})
+	}
+	for index := 0; index < len(i.lists) && err == nil; index++ {
+		err = i.deleteUnlistedKeys(i.lists[index], i.header.listedBelow)
+	}
+	if err == nil {
+		err = i.writer.commitOperations()
 	}
 	if err != nil {
 		return err
 	}
-	return i.writer.commitOperations()
+	i.uncommittedRows, i.lists = i.uncommittedRows[:0], nil
+	if i.end == nil {
+		return nil
+	}
+	return i.tables.installIf(i.writer.checkPrecondition)
+}
+
+// checkUnlistedSpans finds nothing in a new replica, which therefore needs no key lists.
+func (i *Import) checkUnlistedSpans() error {
+	hasOldVersion := false
+	for _, span := range i.header.unlistedSpans {
+		err := i.scanOldVersions(span, i.header.listedBelow, func([]byte, kv.Version) bool {
+			hasOldVersion = true
+			return false
+		})
+		if err != nil || hasOldVersion {
+			return cmp.Or(err, ErrKeyListsRequired)
+		}
+	}
+	return nil
+}
+
+// scanOldVersions visits the keys that exist just below listedBelow.
+func (i *Import) scanOldVersions(span kv.Span, listedBelow hlc.Timestamp, visit func([]byte, kv.Version) bool) error {
+	view := i.writer.store.openView()
+	defer view.closeView()
+	return view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, span), func(iterator *mergedIterator) error {
+		return scanVersions(iterator, MakeUnlimitedPiece(), max(listedBelow, 1)-1, false, visit)
+	})
 }
 
 // deleteUnlistedKeys replaces the deletions that the exporter has collected. Their
 // timestamps are unknown but below the history horizon, so any that follows the
 // deleted version gives the same reads.
 func (i *Import) deleteUnlistedKeys(list *keyList, listedBelow hlc.Timestamp) error {
-	view := i.writer.store.openView()
-	defer view.closeView()
 	lockTimestamps := map[string]hlc.Timestamp{}
 	for _, lock := range list.oldLocks {
 		lockTimestamps[string(lock.key)] = lock.lockTimestamp
 	}
 	var commitErr error
-	err := view.iterateBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, list.span), func(iterator *mergedIterator) error {
-		return scanVersions(iterator, MakeUnlimitedPiece(), max(listedBelow, 1)-1, false, func(key []byte, version kv.Version) bool {
-			// A version at or above a lock's stamp is one that the exporter has yet to resolve.
-			lockTimestamp, isLocked := lockTimestamps[string(key)]
-			if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < lockTimestamp) {
-				i.writer.PutRow(rowcodec.AppendVersionKey(nil, key, version.Timestamp+1), nil)
-				commitErr = i.writer.commitIfFull()
-			}
-			return commitErr == nil
-		})
+	err := i.scanOldVersions(list.span, listedBelow, func(key []byte, version kv.Version) bool {
+		// A version at or above a lock's stamp is one that the exporter has yet to resolve.
+		lockTimestamp, isLocked := lockTimestamps[string(key)]
+		if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < lockTimestamp) {
+			i.writer.PutRow(rowcodec.AppendVersionKey(nil, key, version.Timestamp+1), nil)
+			commitErr = i.writer.commitIfFull()
+		}
+		return commitErr == nil
 	})
-	if err != nil {
-		return err
-	}
-	return commitErr
+	return cmp.Or(err, commitErr)
 }

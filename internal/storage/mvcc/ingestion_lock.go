@@ -7,13 +7,14 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-// ingestionLock orders flushes with the merges of some sections. A merge holds it from its
+// ingestionLock orders flushes and installations with the merges of some sections. A merge holds it from its
 // first read to its excise, which would otherwise remove the rows of a flush in between.
 // A waiting flush therefore makes the merge end at the next key.
 type ingestionLock struct {
 	// token is full while the lock is held. Unlike a mutex, it serves its waiters in order.
-	token          chan struct{}
-	isFlushWaiting atomic.Bool
+	token chan struct{}
+	// waiterCount counts the flushes and installations that wait for the lock.
+	waiterCount atomic.Int64
 	// flushArrived ends a pause of the merge.
 	flushArrived chan struct{}
 
@@ -58,16 +59,18 @@ func (l *ingestionLock) lock() { l.token <- struct{}{} }
 
 func (l *ingestionLock) unlock() { <-l.token }
 
-// lockForFlush takes the sorted content of the flush. Flushes do not overlap.
-func (l *ingestionLock) lockForFlush(flushed writebuffer.View) {
-	l.isFlushWaiting.Store(true)
+func (l *ingestionLock) isFlushWaiting() bool { return l.waiterCount.Load() > 0 }
+
+// lockBeforeMerges ends the running merge early. changesKeys reports whether the caller adds or hides rows within its argument.
+func (l *ingestionLock) lockBeforeMerges(changesKeys func(rowcodec.Bounds) bool) {
+	l.waiterCount.Add(1)
 	select {
 	case l.flushArrived <- struct{}{}:
 	default:
 	}
 	l.lock()
-	l.isFlushWaiting.Store(false)
-	if l.watched.Lower != nil && flushed.OverlapsBounds(l.watched) {
+	l.waiterCount.Add(-1)
+	if l.watched.Lower != nil && changesKeys(l.watched) {
 		l.isWatchViolated = true
 	}
 }

@@ -45,14 +45,14 @@ type filterBuilder struct {
 	// saved is the latest saved filter. attemptedSequence is its sequence, or that of a later one that could not be written.
 	saved             savedFilter
 	attemptedSequence uint64
-	// isBuilding is guarded by Store.flushMutex.
+	// isBuilding changes only within Store.pauseKeyLog.
 	isBuilding bool
 	// flushedHashes are those that flushes have passed to the running build, and it has yet to add.
 	flushedMutex  sync.Mutex
 	flushedHashes []filterHash
 }
 
-// passFlushedHashes requires Store.flushMutex.
+// passFlushedHashes runs within a flush or an installation.
 func (b *filterBuilder) passFlushedHashes(hashes []filterHash) {
 	if b.isBuilding {
 		b.flushedMutex.Lock()
@@ -175,12 +175,11 @@ func (s *Store) buildKeyFilter(keyCount float64, addKeys func(*keyFilter, *pacer
 // completeKeyFilter takes a function that adds the prefixes that Pebble has. Flushes add the later ones.
 func (s *Store) completeKeyFilter(next *keyFilter, addKeys func(*keyFilter, *pacer) error) error {
 	pace := &pacer{getSleepFactor: s.getFilterSleepFactor}
-	s.flushMutex.Lock()
+	resume := s.pauseKeyLog()
 	s.filterBuilder.isBuilding = true
-	s.flushMutex.Unlock()
+	resume()
 	err := addKeys(next, pace)
-	s.flushMutex.Lock()
-	defer s.flushMutex.Unlock()
+	defer s.pauseKeyLog()()
 	s.filterBuilder.addFlushedHashes(next)
 	if s.filterBuilder.isBuilding, next.isShared = false, true; err == nil {
 		s.keyFilter.Store(next)
@@ -224,9 +223,9 @@ func (s *Store) iterateKeyLog(view *storeView, keys rowcodec.Bounds, read func(*
 // rewriteKeyLog scans the store. The old log stays valid until the batch with the new start is durable.
 func (s *Store) rewriteKeyLog(filter *keyFilter, pace *pacer) (err error) {
 	// A running flush could have rows below start and keys that the scan misses.
-	s.flushMutex.Lock()
+	resume := s.pauseKeyLog()
 	start := s.keyLog.nextSequence.Load()
-	s.flushMutex.Unlock()
+	resume()
 	var rows writebuffer.Batch
 	log, hashes := keyLogWriter{log: &s.keyLog, putRow: func(key, value []byte) { rows.PutRow(key, value) }}, make([]filterHash, 0, writebuffer.PrefetchCount)
 	addHashes := func() {

@@ -33,13 +33,10 @@ func TestIncompleteSpansAreImportedWholeAndNotListed(t *testing.T) {
 	receiver.Commit()
 
 	gained := kv.MakeSpanSet([]kv.Span{{Start: []byte("gained/")}})
-	exporter := source.store.NewExporter(ExportSource{Spans: wholeStore.Spans, Threshold: makeTimestamp(6), IncompleteSpans: gained}, 0)
+	exporter := source.store.NewExporter(ExportSource{Spans: wholeStore.Spans, Threshold: makeTimestamp(6), IncompleteSpans: gained}, makeWholeRequest(0))
 	defer exporter.Close()
-	for _, chunk := range readAllChunks(t, exporter, 1) {
-		rows := receiver.store.NewImport(chunk, makeTimestamp(5))
-		rows.IncompleteSpans = gained
-		requireNoError(t, rows.Run())
-	}
+	_, err := importChunks(receiver.store, makeWholeRequest(0), ImportTarget{Complete: makeTimestamp(5), IncompleteSpans: gained}, readAllChunks(t, exporter, 1)...)
+	requireNoError(t, err)
 	for key, exists := range map[string]bool{"deleted by the receiver": false, "gained/source": true, "gained/receiver": true} {
 		requireEqual(t, key, receiver.Get([]byte(key), hlc.MaxTimestamp).Exists, exists)
 	}

@@ -15,7 +15,7 @@ const maxKeyLogRowBytes = 12 << 10 * filterHashBytes
 // keyLogStartKey has the sequence number from which the key log covers all prefixes.
 var keyLogStartKey = rowcodec.AppendPrefix(nil, rowcodec.KeyspaceFormat, []byte("key log"))
 
-// keyLog is the hashes of the prefixes of each flush, in numbered rows that are ingested
+// keyLog is the hashes of the prefixes of each flush or Ingestion, in numbered rows that are ingested
 // with it. It is about 5% of a store of small rows, and the key filter is built from it.
 type keyLog struct {
 	nextSequence atomic.Uint64
@@ -39,10 +39,15 @@ type keyLogWriter struct {
 	value  []byte
 }
 
-func (w *keyLogWriter) addHashes(hashes []filterHash) {
+func appendKeyLogHashes(buffer []byte, hashes []filterHash) []byte {
 	for _, hash := range hashes {
-		w.value = append(binary.LittleEndian.AppendUint32(w.value, uint32(hash)), byte(hash>>32))
+		buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(hash)), byte(hash>>32))
 	}
+	return buffer
+}
+
+func (w *keyLogWriter) addHashes(hashes []filterHash) {
+	w.value = appendKeyLogHashes(w.value, hashes)
 	if len(w.value) >= maxKeyLogRowBytes {
 		w.finishRow()
 	}

@@ -101,6 +101,7 @@ func (s *Session) findFlushedRow(buffers *writebuffer.Set, prefix rowcodec.Hashe
 	}
 	newest := s.store.versionCache.copyRow(&s.cachedRow, prefix)
 	if newest == nil {
+		generation := s.store.flushGeneration.Load()
 		if newest = s.seekTables(prefix.Prefix); newest == nil {
 			if !s.isPlanning && s.recording == nil {
 				s.store.counters.filterFalsePositiveCount.Add(1)
@@ -110,7 +111,8 @@ func (s *Session) findFlushedRow(buffers *writebuffer.Set, prefix rowcodec.Hashe
 		if buffers.Sealed != nil {
 			newest = rowcodec.ChooseFirstRow(buffers.Sealed.FindNewestRow(prefix), newest)
 		}
-		if s.store.versionCache.insertRow(prefix, newest, func() bool { return s.store.buffers.Load() == buffers }) {
+		isCurrent := func() bool { return s.store.buffers.Load() == buffers && s.store.flushGeneration.Load() == generation }
+		if s.store.versionCache.insertRow(prefix, newest, isCurrent) {
 			s.store.background.startGoroutine(s.store.versionCache.growTable)
 		}
 	}

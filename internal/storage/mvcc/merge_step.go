@@ -154,7 +154,7 @@ func (m *mergeStep) copyRows(rows *writebuffer.Iterator, mayStop bool) (end []by
 	for isValid := rows.First(); isValid; {
 		key := rows.Key()
 		if !bytes.Equal(rowcodec.GetPrefix(key), prefix) {
-			if mayStop && prefix != nil && (m.table != nil && m.table.rowBytes >= m.tableBytes || m.ingestion.isFlushWaiting.Load()) {
+			if mayStop && prefix != nil && (m.table != nil && m.table.rowBytes >= m.tableBytes || m.ingestion.isFlushWaiting()) {
 				return copyBytes(rowcodec.GetPrefix(key)), nil
 			}
 			prefix, prefixBytes = append(prefix[:0], rowcodec.GetPrefix(key)...), 0

@@ -209,7 +209,7 @@ func TestViewKeepsTheRowsThatAMergeReplaces(t *testing.T) {
 	s.Put([]byte("key"), makeVersion(makeTimestamp(1), "first"))
 	s.Put([]byte("key"), makeVersion(makeTimestamp(2), "second"))
 	s.flushStore()
-	exporter := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, 0)
+	exporter := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeWholeRequest(0))
 	defer exporter.Close()
 	requireEqual(t, "dropped_count", s.collectAll(5), 1)
 	requireEqual(t, "row_count", len(collectRows(t, readAllChunks(t, exporter, 1<<20))), 2)
@@ -334,7 +334,7 @@ func TestMergesOnAFullDiskWaitForAReaderOfTheirInputs(t *testing.T) {
 		s.flushStore()
 	}
 	s.store.SetSpaceUrgent(true)
-	exporter, liveBytes := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, 0), int64(s.store.getLayout().byteCount)
+	exporter, liveBytes := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeWholeRequest(0)), int64(s.store.getLayout().byteCount)
 	droppedCount := s.collectAll(5)
 	s.store.db.TestOnlyWaitForCleaning()
 	if fileBytes := measureTableFiles(t, s.store); fileBytes > liveBytes+liveBytes/4 {

@@ -139,7 +139,7 @@ func (m *merger) rankSources(rates [sourceCount]float64) (sources []int) {
 
 // waitForMergeRead ends early if a flush needs lock.
 func (s *Store) waitForMergeRead(pacer *bytePacer, lock *ingestionLock, byteCount int) {
-	if s.options.MergesSynchronously || s.isSpaceUrgent.Load() || lock.isFlushWaiting.Load() {
+	if s.options.MergesSynchronously || s.isSpaceUrgent.Load() || lock.isFlushWaiting() {
 		return
 	}
 	_, totalRate := s.listMergeRates(s.getLayout())

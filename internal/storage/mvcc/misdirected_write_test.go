@@ -123,15 +123,15 @@ func (f alignedTables) listReaders() map[string]func(*Session) error {
 			return f.scanRows(s)
 		},
 		"snapshot": func(s *Session) error {
-			exporter := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, 0)
+			exporter := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeWholeRequest(0))
 			defer exporter.Close()
 			chunk, _, err := exporter.ReadChunk(1 << 20)
 			if err != nil {
 				return err
 			}
-			_, items, err := decodeChunk(chunk)
-			if err == nil && len(items) != 2*f.rowCount {
-				return fmt.Errorf("version_count=%d, expected %d", len(items), 2*f.rowCount)
+			rows, err := decodeExportedRows(chunk)
+			if err == nil && len(rows) != 2*f.rowCount {
+				return fmt.Errorf("version_count=%d, expected %d", len(rows), 2*f.rowCount)
 			}
 			return err
 		},

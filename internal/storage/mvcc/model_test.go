@@ -227,7 +227,7 @@ func (m *modelMachine) reimportSpans(t *rapid.T) {
 	since := rapid.SampledFrom([]hlc.Timestamp{0, 300, 1000}).Draw(t, "since")
 	targetBytes := rapid.SampledFrom([]int{0, 100, 1 << 20}).Draw(t, "target_bytes")
 	m.session.Commit()
-	exporter := m.store.NewExporter(ExportSource{Spans: spans}, since)
+	exporter := m.store.NewExporter(ExportSource{Spans: spans}, makeWholeRequest(since))
 	defer exporter.Close()
 	m.session.ClearSpans([]kv.Span{{}})
 	m.session.Commit()
@@ -238,10 +238,10 @@ func (m *modelMachine) reimportSpans(t *rapid.T) {
 	receiver := &modelMachine{fs: vfs.NewMem(), model: storeModel{outcomes: maps.Clone(m.model.outcomes)}}
 	receiver.openStore(t)
 	defer receiver.closeStore(t)
-	for _, chunk := range readAllChunks(t, exporter, targetBytes) {
-		requireNoError(t, m.store.NewImport(chunk, since).Run())
-		requireNoError(t, receiver.store.NewImport(chunk, since).Run())
-	}
+	chunks := readAllChunks(t, exporter, targetBytes)
+	m.finishFlushSteps() // The import may flush, and those steps hold no lock.
+	importWholeStream(t, m.store, since, chunks)
+	importWholeStream(t, receiver.store, since, chunks)
 	isOmitted := func(row modelKey) bool { return omitted.Contains([]byte(row.key)) || row.timestamp < since }
 	m.deleteAndCheckRows(t, isOmitted)
 	maps.DeleteFunc(receiver.model.outcomes, func(row modelKey, _ hlc.Timestamp) bool { return isOmitted(row) })
@@ -337,11 +337,15 @@ func (m *modelMachine) checkAllKeys(t *rapid.T) {
 	}
 }
 
-func (m *modelMachine) flushStore(t *rapid.T) {
+func (m *modelMachine) finishFlushSteps() {
 	for _, step := range m.flushSteps {
 		step()
 	}
 	m.flushSteps = nil
+}
+
+func (m *modelMachine) flushStore(t *rapid.T) {
+	m.finishFlushSteps()
 	m.session.Commit()
 	requireNoError(t, m.store.Flush())
 }

@@ -172,10 +172,10 @@ func (s *Store) saveKeyFilterIfDue() error {
 // saveKeyFilter writes the file, then its row, and then removes the previous file. A crash keeps one of them valid.
 func (s *Store) saveKeyFilter(filter *keyFilter) error {
 	defer s.removeOtherFilterFiles()
-	s.flushMutex.Lock()
+	resume := s.pauseKeyLog()
 	// The file takes a number for itself, so that it never has the name of the previous one.
 	saved := savedFilter{sequence: s.keyLog.nextSequence.Add(1), blockCount: uint64(len(filter.blocks)), keyCount: uint64(filter.keyCount.Load())}
-	s.flushMutex.Unlock()
+	resume()
 	s.filterBuilder.attemptedSequence = saved.sequence
 	if err := s.writeFilterFile(&saved, filter); err != nil {
 		if !errors.Is(err, errCanceled) {

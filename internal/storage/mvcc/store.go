@@ -45,7 +45,10 @@ type Store struct {
 	ingestionLocks   ingestionLocks
 	// installMutex serializes the changes of Pebble's tables. It is taken after any ingestionLock.
 	installMutex sync.Mutex
-	// flushGeneration is odd while a flush is being ingested, and so changes before its rows become visible in the tables.
+	ingestions   ingestionState
+	// incompleteFlushCount is the number of flushes that may still have rows from before the latest ExpectOlderVersions.
+	incompleteFlushCount atomic.Int64
+	// flushGeneration is odd while a flush or an Ingestion is being installed, and so changes before its rows become visible in the tables.
 	flushGeneration atomic.Uint64
 	summaries       summaryCache
 	// partitionBoundaries is nil until a Collection of a large store has published its spans.

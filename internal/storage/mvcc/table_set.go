@@ -81,10 +81,7 @@ func (t *tableSet) newPointIterator(source tier) (*tierIterator, error) {
 // ingestTables atomically removes all rows within removed, which is stored keys or
 // empty, and adds tables. The caller holds installMutex.
 func (s *Store) ingestTables(tables []stagedTable, removed rowcodec.Bounds) (err error) {
-	var paths []string
-	for _, table := range tables {
-		paths = append(paths, table.path)
-	}
+	paths := listPaths(tables)
 	if removed.Lower == nil {
 		err = s.db.Ingest(context.Background(), paths)
 	} else {

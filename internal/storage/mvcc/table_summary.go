@@ -11,6 +11,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/pointread"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -93,6 +94,8 @@ type tableSummary struct {
 	rowBytes uint64
 	// isPlain is set if the file has one value for each key, in place, and no tombstone.
 	isPlain bool
+	// hasPortableBlocks is set if a plain file is from a release whose blocks sstwriter.StoredBlock decodes.
+	hasPortableBlocks bool
 	// rangeDeletions are those that hide garbage.clearedBytes.
 	rangeDeletions []rowcodec.Bounds
 }
@@ -157,6 +160,7 @@ func readTableSummary(fs vfs.FS, path string) (summary tableSummary, err error) 
 		}
 		hasGarbageSummary, err := tablefs.DecodeProperty(&properties, garbagePropertyName, &summary.garbage)
 		summary.isPlain = hasGarbageSummary && properties.NumDeletions == 0
+		summary.hasPortableBlocks = summary.isPlain && properties.UserProperties[pointread.TimestampsPropertyName] != ""
 		if !hasGarbageSummary {
 			// A table of format version 2 may have any garbage.
 			summary.garbage.addRows(cmp.Or(2*properties.NumDeletions, 1), 1, 1)

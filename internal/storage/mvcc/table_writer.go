@@ -80,6 +80,16 @@ func (w *tableWriter) putRow(key, value []byte) error {
 	return w.writer.PutRow(w.convertKey(key), value)
 }
 
+// putBlock takes versions of the lower tier.
+func (w *tableWriter) putBlock(stored *sstwriter.StoredBlock) error {
+	for _, row := range stored.Rows {
+		w.rowBytes += len(row.Key) + len(row.Value)
+		w.timestamps.AddTimestamp(rowcodec.GetVersionTimestamp(row.Key))
+	}
+	w.rowCount += len(stored.Rows)
+	return w.writer.PutBlock(stored)
+}
+
 func (w *tableWriter) deleteRow(key []byte) error { return w.writer.DeleteRow(w.convertKey(key)) }
 
 // deleteRange does not cover the rows of its own table.
@@ -104,6 +114,13 @@ func (w *tableWriter) finishTable(cause error) (stagedTable, error) {
 		return w.stagedTable, fmt.Errorf("write table path=%q: %w", w.path, err)
 	}
 	return w.stagedTable, nil
+}
+
+func listPaths(tables []stagedTable) (paths []string) {
+	for _, table := range tables {
+		paths = append(paths, table.path)
+	}
+	return paths
 }
 
 func sumFileBytes(tables []stagedTable) (byteCount uint64) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -103,7 +104,7 @@ func (c *versionCache) copyRow(output *cachedRow, prefix rowcodec.HashedPrefix) 
 }
 
 // insertRow caches the newest row of prefix in Pebble and the sealed buffer.
-// isCurrent reports that no buffer was sealed since that was read. It is called
+// isCurrent reports that no buffer was sealed and no table installed since that was read. It is called
 // under the lock, so the next flush finds the row. NeedsGrowth is set once, when
 // the caller should run growTable in the background.
 func (c *versionCache) insertRow(prefix rowcodec.HashedPrefix, newest rowcodec.Row, isCurrent func() bool) (needsGrowth bool) {
@@ -179,6 +180,26 @@ func (c *versionCache) updateRow(prefix rowcodec.HashedPrefix, flushed rowcodec.
 		bucket.tags[slot] = 0
 	}
 	return false
+}
+
+// removeRowsWithin takes sorted and disjoint bounds.
+func (c *versionCache) removeRowsWithin(keys []rowcodec.Bounds) {
+	table := c.table.Load()
+	for bucketIndex := range table.buckets {
+		bucket := &table.buckets[bucketIndex]
+		bucket.mutex.Lock()
+		for slot, tag := range bucket.tags {
+			if tag == 0 {
+				continue
+			}
+			key := rowcodec.Row(table.rows[bucketIndex][slot][:]).GetKey()
+			index := sort.Search(len(keys), func(index int) bool { return rowcodec.CompareKeys(key, keys[index].Upper) < 0 })
+			if index < len(keys) && keys[index].Contains(key) {
+				bucket.tags[slot] = 0
+			}
+		}
+		bucket.mutex.Unlock()
+	}
 }
 
 func (c *versionCache) removeAllRows() {

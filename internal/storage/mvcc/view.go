@@ -25,6 +25,8 @@ type storeView struct {
 	tables *tableSet
 	// An iterator may omit any of the flushed versions below minTimestamp.
 	minTimestamp hlc.Timestamp
+	// omitsLowerTier applies to the iterators that are opened meanwhile.
+	omitsLowerTier bool
 }
 
 // mergedIterator reads a storeView.
@@ -100,7 +102,7 @@ func (v *storeView) openIterator(buffers []writebuffer.View, keys rowcodec.Bound
 	}
 	for source := range tierCount {
 		hasKeyspace := source == lowerTier || space == rowcodec.KeyspaceVersion && v.tables.layout.hasVersions(source)
-		if !hasKeyspace || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
+		if !hasKeyspace || v.omitsLowerTier && source == lowerTier || v.hasLostRows && space > rowcodec.KeyspaceMetadata {
 			continue
 		}
 		tables, err := v.tables.newIterator(source, keys, filters...)

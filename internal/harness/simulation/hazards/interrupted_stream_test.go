@@ -56,7 +56,7 @@ func TestRowStreamOutlastsShortInterruptions(t *testing.T) {
 }
 
 func TestRowStreamContinuesAfterRestarts(t *testing.T) {
-	testcheck.ExpectFailure(t, "A restart discards the progress of a replica's copy", checkInterruptedRowStream(t, func(s *script, receiver *simulation.Host) {
+	testcheck.RequireNoError(t, checkInterruptedRowStream(t, func(s *script, receiver *simulation.Host) {
 		killHosts(receiver)
 		s.restartHosts(receiver)
 	}))

@@ -3,6 +3,7 @@ package rowcodec
 import (
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -12,6 +13,31 @@ type Bounds struct {
 }
 
 func (b Bounds) IsEmpty() bool { return CompareKeys(b.Lower, b.Upper) >= 0 }
+
+// Contains reports whether key is within the bounds.
+func (b Bounds) Contains(key []byte) bool {
+	return CompareKeys(b.Lower, key) <= 0 && CompareKeys(key, b.Upper) < 0
+}
+
+// Overlaps reports whether a key is within both bounds.
+func (b Bounds) Overlaps(other Bounds) bool { return !b.Intersect(other).IsEmpty() }
+
+// IsRowInterval reports whether the bounds are two ascending prefixes within AllRows.
+func (b Bounds) IsRowInterval() bool {
+	isPrefix := func(key []byte) bool { return len(key) >= prefixOverheadBytes && key[len(key)-1] == 0 }
+	return isPrefix(b.Lower) && isPrefix(b.Upper) && !b.IsEmpty() && AllRows.Contains(b.Lower) && CompareKeys(b.Upper, AllRows.Upper) <= 0
+}
+
+// Code implements codec.Value.
+func (b *Bounds) Code(c *codec.Codec) {
+	c.Bytes(&b.Lower)
+	c.Bytes(&b.Upper)
+}
+
+// GetVersionSpan is the inverse of MakeBounds for prefixes within AllVersions.
+func (b Bounds) GetVersionSpan() kv.Span {
+	return kv.Span{Start: TrimPrefix(b.Lower), End: TrimPrefix(b.Upper)}
+}
 
 func (b Bounds) Intersect(other Bounds) Bounds {
 	if CompareKeys(other.Upper, b.Upper) < 0 {
@@ -50,6 +76,8 @@ var (
 	AllOutcomes = MakeBounds(KeyspaceOutcome, kv.Span{})
 	AllVersions = MakeBounds(KeyspaceVersion, kv.Span{})
 	AllChanges  = Bounds{AllVersions.Upper, AppendChangePrefix(nil, endChangePeriod, nil)}
+	// AllRows is the outcomes, versions and changes, which belong to replicas.
+	AllRows = Bounds{AllOutcomes.Lower, AllChanges.Upper}
 	// AllMarkers has rows only in a store of format version 2, until the first merge. Their keys
 	// start with a timestamp, which sorts above every change period from the year 1979 on.
 	AllMarkers = Bounds{AllChanges.Upper, AppendPrefix(nil, KeyspaceChange+1, nil)}

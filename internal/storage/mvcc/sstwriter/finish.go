@@ -25,7 +25,7 @@ const (
 // FinishTable writes the remaining blocks, the checksum list and the footer, and returns the size of the table.
 // Pebble takes the first byte of each of userProperties for the number of a collector.
 func (w *Writer) FinishTable(userProperties map[string][]byte) (tableBytes uint64, err error) {
-	w.writeDataBlock(nil)
+	w.endDataBlock(nil)
 	w.freeBlockBuffers()
 	w.properties.DataSize = w.writtenBytes
 	filter := w.writeBlock(w.filter.Finish(nil), block.NoCompressionIndicator)

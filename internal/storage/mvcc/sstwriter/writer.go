@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -28,6 +29,9 @@ const (
 	indexBlockBytes = 4<<10 - maxRowOverheadBytes
 )
 
+// ErrKeyOrder reports a row that does not follow the previous one.
+var ErrKeyOrder = errors.New("the keys of a table do not ascend")
+
 // blockPool has the buffers of blocks with a large row, such as a checkpoint.
 var blockPool bufferpool.WeakPool
 
@@ -48,6 +52,8 @@ type Writer struct {
 	lastPrefixBytes int
 	lastKind        pebble.InternalKeyKind
 
+	// unindexed is the block of the latest PutBlock, until the next key determines its index entry. Otherwise it is zero.
+	unindexed block.Handle
 	// index is the partition that follows indexPartitions.
 	index           rowblk.Writer
 	indexPartitions []indexPartition
@@ -91,11 +97,11 @@ func (w *Writer) appendRow(kind pebble.InternalKeyKind, key, value []byte) error
 	// The first different byte orders two keys if it is within both prefixes.
 	isHigher := sharedBytes < min(prefixBytes, w.lastPrefixBytes) && key[sharedBytes] > w.lastKey[sharedBytes]
 	if !isHigher && rowcodec.CompareKeys(w.lastKey, key) >= 0 {
-		w.err = cmp.Or(w.err, fmt.Errorf("key=%x follows last_key=%x in a table, expected a higher key", key, w.lastKey))
-		return w.err
+		return w.recordKeyOrderError(key)
 	}
-	if blockBytes := w.rows.countBytes(); blockBytes >= minDataBlockBytes && blockBytes+len(key)+len(value)+maxRowOverheadBytes > DataBlockBytes {
-		w.writeDataBlock(key)
+	blockBytes := w.rows.countBytes()
+	if w.unindexed.Length > 0 || blockBytes >= minDataBlockBytes && blockBytes+len(key)+len(value)+maxRowOverheadBytes > DataBlockBytes {
+		w.endDataBlock(key)
 	}
 	hasSamePrefix := sharedBytes == prefixBytes && prefixBytes == w.lastPrefixBytes
 	if !hasSamePrefix {
@@ -107,6 +113,11 @@ func (w *Writer) appendRow(kind pebble.InternalKeyKind, key, value []byte) error
 	w.rows.appendRow(kind, key, value, sharedBytes, hasSamePrefix && kind == pebble.InternalKeyKindSet && w.lastKind == kind)
 	w.lastKey, w.lastPrefixBytes, w.lastKind = append(w.lastKey[:0], key...), prefixBytes, kind
 	w.countEntry(key, value)
+	return w.err
+}
+
+func (w *Writer) recordKeyOrderError(key []byte) error {
+	w.err = cmp.Or(w.err, fmt.Errorf("%w: key=%x follows last_key=%x", ErrKeyOrder, key, w.lastKey))
 	return w.err
 }
 
@@ -129,8 +140,17 @@ func (w *Writer) DeleteRange(keys rowcodec.Bounds) error {
 	return w.err
 }
 
-// writeDataBlock takes the first key of the next block, or nil.
-func (w *Writer) writeDataBlock(nextKey []byte) {
+// endDataBlock takes the first key of the next block, or nil. A table without rows has one empty block.
+func (w *Writer) endDataBlock(nextKey []byte) {
+	if w.unindexed.Length > 0 {
+		w.indexDataBlock(w.unindexed, nextKey)
+		w.unindexed = block.Handle{}
+	} else if len(w.rows.keys) > 0 || nextKey == nil {
+		w.indexDataBlock(w.writeDataBlock(), nextKey)
+	}
+}
+
+func (w *Writer) writeDataBlock() block.Handle {
 	w.rows.finishBlock()
 	data, compression := w.rows.data, block.NoCompressionIndicator
 	if w.compressor != nil {
@@ -138,7 +158,11 @@ func (w *Writer) writeDataBlock(nextKey []byte) {
 			data, compression = compressed, block.SnappyCompressionIndicator
 		}
 	}
-	handle, separator := w.writeBlock(data, compression), pebble.MakeInternalKey(w.lastKey, 0, w.lastKind)
+	return w.writeBlock(data, compression)
+}
+
+func (w *Writer) indexDataBlock(handle block.Handle, nextKey []byte) {
+	separator := pebble.MakeInternalKey(w.lastKey, 0, w.lastKind)
 	if nextKey == nil {
 		separator = separator.Successor(rowcodec.CompareKeys, rowcodec.Comparer.Successor, nil)
 	} else {

@@ -2,14 +2,10 @@ package tablefs
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
-	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
@@ -38,29 +34,14 @@ const sampledEntryBytes = 16
 
 // ReadOffsetSample reads the whole index of a table. The result has one entry, or at most maxBytes.
 func ReadOffsetSample(reader *sstable.Reader, maxBytes int) (*OffsetSample, error) {
-	layout, err := reader.Layout()
+	sample := &OffsetSample{}
+	err := visitDataBlocks(reader, func(separator []byte, handle block.Handle, index, count int) {
+		if stride := count/maxSampledBlockCount + 1; (count-1-index)%stride == 0 {
+			sample.appendEntry(separator, handle.Offset+handle.Length+block.TrailerLen)
+		}
+	})
 	if err != nil {
 		return nil, err
-	}
-	sample, remainingCount, stride := &OffsetSample{}, len(layout.Data), len(layout.Data)/maxSampledBlockCount+1
-	for _, handle := range layout.Index {
-		data, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.SSTableIndex, func(*block.Metadata, []byte) error { return nil })
-		if err != nil {
-			return nil, err
-		}
-		var index rowblk.IndexIter
-		if err := index.InitHandle(rowcodec.Comparer, data, block.NoTransforms); err != nil {
-			return nil, errors.Join(err, index.Close())
-		}
-		for isValid := index.First(); isValid; isValid = index.Next() {
-			if remainingCount--; remainingCount%stride == 0 {
-				last := layout.Data[len(layout.Data)-1-remainingCount]
-				sample.appendEntry(index.Separator(), last.Offset+last.Length+block.TrailerLen)
-			}
-		}
-		if err := index.Close(); err != nil {
-			return nil, err
-		}
 	}
 	for (len(sample.keys) > maxSampledKeyBytes || len(sample.keys)+len(sample.entries)*sampledEntryBytes > maxBytes) && len(sample.entries) > 1 {
 		sample = sample.halveEntries()

@@ -71,8 +71,11 @@ func (v View) listRuns(keys rowcodec.Bounds) []sortedRun {
 
 // OverlapsBounds reports whether the view has a row or a cleared key within keys.
 func (v View) OverlapsBounds(keys rowcodec.Bounds) bool {
-	return len(v.listRuns(keys)) > 0 || len(v.cleared.listParts(keys)) > 0
+	return len(v.listRuns(keys)) > 0 || v.HasClearedKeys(keys)
 }
+
+// HasClearedKeys reports whether the view hides any key of the tables within keys.
+func (v View) HasClearedKeys(keys rowcodec.Bounds) bool { return len(v.cleared.listParts(keys)) > 0 }
 
 // EstimateBytes returns the approximate size of the rows within keys.
 func (v View) EstimateBytes(keys rowcodec.Bounds) (byteCount uint64) {
