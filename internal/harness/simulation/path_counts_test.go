@@ -88,6 +88,7 @@ var minPathCounts = map[string]uint64{
 	"event.rollback_detected":                 1,
 	"event.row_repaired":                      10,
 	"event.row_verified":                      10_000,
+	"event.snapshot_block_reused":             20,
 	"event.snapshot_installed":                50,
 	"event.snapshot_sent":                     50,
 	"event.steady_entry_synced_late":          20,

@@ -18,14 +18,17 @@
 // The key filter (key_filter.go) is built from a log of hashes (key_log.go), and saved now and then
 // (saved_key_filter.go). A Preload (preload.go) takes the reads of a request off the event loop.
 //
+// An Exporter (export.go) sends the rows of a replica to an Import (import.go), large spans as stored blocks.
+// Those become tables of the lower tier without a flush (ingestion.go).
+//
 // The store has no write-ahead log. A committed batch is visible at once and
 // durable after the next Flush. A crash keeps a prefix of the committed batches,
 // each one whole, and the caller replays the rest from the Raft log.
 //
 // The methods of Store may be called from any goroutine, except Close, which
-// follows all other calls and the closing of every Session and Exporter. A
-// Session belongs to one event loop. An Exporter may move between goroutines
-// but is used by one at a time.
+// follows all other calls and the closing of every Session, Exporter and Import. A
+// Session belongs to one event loop. The other two may move between goroutines
+// but are used by one at a time.
 //
 // The first I/O error or unrepaired corruption, in the foreground or the background, is
 // permanent: the store stops writing to disk, Session methods panic with a
