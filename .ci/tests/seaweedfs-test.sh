@@ -8,4 +8,4 @@ if ! PARAKV_TEST_WEED=$(command -v weed); then
 fi
 export PARAKV_TEST_WEED
 go test -count 1 -p 1 -timeout 20m -run 'S3|TestStoresKeepTheSameContract' \
-  ./internal/admin/objectstore ./internal/admin/backup ./internal/cli ./internal/harness/endtoend
+  ./internal/admin/objectstore ./internal/admin/backup ./internal/admin/continuous ./internal/cli ./internal/harness/endtoend

@@ -14,10 +14,12 @@ import (
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup LOCATION",
-		Short: "Write one snapshot of a running cluster to a directory or to S3",
+		Short: "Back up a running cluster to a directory or to S3, once or continuously",
 		Long: `Write one consistent snapshot to an empty directory or s3://BUCKET/PREFIX while the
 cluster serves. After an interruption, the same command finishes the same snapshot.
-With --part, several processes share the work, and the last one completes the backup.`,
+With --part, several processes share the work, and the last one completes the backup.
+With --continuous, the command also stores every later commit until it is stopped,
+and the same command continues after the last stored one.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(1), requireBackupLocations),
 	}
 	flags := addBulkFlags(command, backup.DefaultParallelism)
@@ -27,13 +29,24 @@ With --part, several processes share the work, and the last one completes the ba
 	command.Flags().Var((*timeFlag)(&options.Timestamp), "at", "take the snapshot at this commit timestamp or RFC 3339 time (default: now)")
 	command.Flags().Var((*partFlag)(&options.Part), "part", "write only share I of N, beside the processes that write the others")
 	command.Flags().DurationVar(&options.ResumeWindow, "resume-window", backup.DefaultResumeWindow, "how long the cluster keeps the snapshot after an interruption")
+	continuousBackup := addContinuousFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.ResumeWindow < time.Second || options.ResumeWindow > bulk.MaxHoldGracePeriod {
 			return fmt.Errorf("--resume-window=%v must be between 1s and %v", options.ResumeWindow, bulk.MaxHoldGracePeriod)
 		}
+		if err := continuousBackup.validate(command); err != nil {
+			return err
+		}
 		store, err := location.openStore(arguments[0], flags.timeout)
 		if err != nil {
 			return err
+		}
+		if continuousBackup.isEnabled {
+			continuousBackup.options.Snapshot = options
+			if err := continuousBackup.runContinuousBackup(command, flags, store); err != nil {
+				return fmt.Errorf("back up to location=%q: %w", arguments[0], err)
+			}
+			return nil
 		}
 		var result backup.CreateResult
 		if err := flags.runWithCluster(command, newProgressDisplay(command.ErrOrStderr()), func(ctx context.Context, cluster *bulk.Cluster) (err error) {
@@ -54,33 +67,11 @@ With --part, several processes share the work, and the last one completes the ba
 		printSummary(command, flags.dataFlags, result, "%s %s.", verb, formatManifest(result.Manifest))
 		return nil
 	}
-	command.AddCommand(newVerifyBackupCommand())
-	return command
-}
-
-func newVerifyBackupCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "verify LOCATION",
-		Short: "Check that a backup is complete and undamaged, without a cluster",
-		Args:  cobra.MatchAll(cobra.ExactArgs(1), requireBackupLocations),
-	}
-	flags := &dataFlags{}
-	flags.addJSONFlag(command)
-	location := addLocationFlags(command)
-	timeout := command.Flags().Duration("timeout", defaultBulkTimeout, "limit for the retries of each request to an s3:// location")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		store, err := location.openStore(arguments[0], *timeout)
-		if err != nil {
-			return err
-		}
-		progress := newProgressDisplay(command.ErrOrStderr())
-		source, err := backup.Verify(command.Context(), store, bulk.DefaultParallelism, progress.showBulkProgress)
-		if progress.clearProgress(); err != nil {
-			return fmt.Errorf("location=%q: %w", arguments[0], err)
-		}
-		printSummary(command, flags, source.Manifest, "Verified %s.", formatManifest(source.Manifest))
-		return nil
-	}
+	command.AddCommand(
+		newBackupInspectionCommand("verify", "Check that a backup is complete and undamaged, without a cluster", verifyBackup),
+		newBackupInspectionCommand("list", "Show the times that a backup can restore, from its manifest alone", listBackup),
+		newBackupChangesCommand(),
+	)
 	return command
 }
 

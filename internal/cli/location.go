@@ -71,14 +71,18 @@ func (f *locationFlags) openStore(location string, retryTimeout time.Duration) (
 	}
 }
 
-func (f *locationFlags) openS3(location string, retryTimeout time.Duration) (objectstore.Store, error) {
-	config := objectstore.S3Config{
+func (f *locationFlags) buildS3Config(retryTimeout time.Duration) objectstore.S3Config {
+	return objectstore.S3Config{
 		Endpoint:        cmp.Or(f.endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")),
 		Region:          cmp.Or(f.region, os.Getenv("AWS_REGION"), "us-east-1"),
 		CredentialsFile: f.credentialsFile, Profile: cmp.Or(os.Getenv("AWS_PROFILE"), "default"),
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 		RetryTimeout: retryTimeout,
 	}
+}
+
+func (f *locationFlags) openS3(location string, retryTimeout time.Duration) (objectstore.Store, error) {
+	config := f.buildS3Config(retryTimeout)
 	if config.Endpoint == "" {
 		return nil, errors.New("an s3:// location needs --s3-endpoint or AWS_ENDPOINT_URL; there is no default")
 	}

@@ -92,6 +92,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newPromoteCommand(),
 		newStatusCommand(),
 		newInspectCommand(),
 		newTransactionCommand(),

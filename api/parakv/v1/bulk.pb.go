@@ -325,6 +325,7 @@ type GetRestoreResponse struct {
 	EndedRestoreId   uint64 `protobuf:"fixed64,2,opt,name=ended_restore_id,json=endedRestoreId,proto3" json:"ended_restore_id,omitempty"`
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// The highest AdvanceRestoreRequest.restored_through of restore_id, or of ended_restore_id in an open cluster.
+	// It is zero if the replay has not started or was abandoned.
 	RestoredThrough uint64 `protobuf:"varint,4,opt,name=restored_through,json=restoredThrough,proto3" json:"restored_through,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -621,7 +622,7 @@ type AdvanceRestoreRequest struct {
 	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The cluster must be closed for restore_id or for this ID, whose requests it then refuses.
 	SnapshotRestoreId uint64 `protobuf:"fixed64,2,opt,name=snapshot_restore_id,json=snapshotRestoreId,proto3" json:"snapshot_restore_id,omitempty"`
-	// Not zero. The cluster has the source cluster's commits through this timestamp.
+	// The timestamp of the source cluster whose state the cluster now has, or 1 while the replay is unfinished.
 	RestoredThrough uint64 `protobuf:"varint,3,opt,name=restored_through,json=restoredThrough,proto3" json:"restored_through,omitempty"`
 	// The cluster time advances above this timestamp.
 	MinClusterTime uint64 `protobuf:"varint,4,opt,name=min_cluster_time,json=minClusterTime,proto3" json:"min_cluster_time,omitempty"`

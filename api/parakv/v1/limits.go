@@ -53,6 +53,8 @@ const (
 	MaxHistoryHold = 24 * time.Hour
 	// MaxRestorePartCount is the number of bits in RecordRestorePartsRequest.finished_part_mask.
 	MaxRestorePartCount = 64
+	// UnfinishedReplay is the AdvanceRestoreRequest.restored_through of a cluster that may have parts of transactions.
+	UnfinishedReplay = 1
 )
 
 // minClusterClockPercent is the slowest that cluster time advances, relative to a monotonic clock.

@@ -23,8 +23,9 @@ const (
 	// DefaultResumeWindow is the default of CreateOptions.ResumeWindow.
 	DefaultResumeWindow = time.Hour
 	// defaultFileBytes is small, because each worker keeps its file in memory.
-	defaultFileBytes    = 8 << 20
-	defaultLeaseTimeout = 5 * time.Second
+	defaultFileBytes = 8 << 20
+	// DefaultLeaseTimeout is the default of CreateOptions.LeaseTimeout.
+	DefaultLeaseTimeout = 5 * time.Second
 )
 
 // CreateOptions configures Create. A zero field is the default.
@@ -65,7 +66,7 @@ type creation struct {
 func Create(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store, options CreateOptions) (_ CreateResult, err error) {
 	options.ResumeWindow = cmp.Or(options.ResumeWindow, DefaultResumeWindow)
 	options.FileBytes = cmp.Or(options.FileBytes, defaultFileBytes)
-	options.LeaseTimeout = cmp.Or(options.LeaseTimeout, defaultLeaseTimeout)
+	options.LeaseTimeout = cmp.Or(options.LeaseTimeout, DefaultLeaseTimeout)
 	c := &creation{CreateOptions: options, cluster: cluster, store: store, newBackupID: ID(max(rand.Uint64(), 1))}
 	c.manifest, err = updateManifest(ctx, store, func(manifest *storedManifest) (bool, error) { return c.openManifest(ctx, manifest) })
 	if err != nil {

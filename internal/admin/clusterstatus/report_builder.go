@@ -241,7 +241,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	b.DegradedGroupCount, b.DegradedGroups = len(degraded), append(b.DegradedGroups, keepFirst(degraded)...)
 
 	if b.isRestoring {
-		b.Problems = append(b.Problems, "clients are refused until 'parakv restore' has finished")
+		b.Problems = append(b.Problems, "clients are refused until 'parakv restore' has finished, or 'parakv promote' on a standby")
 	}
 	addProblem := func(count, totalCount int, description string) {
 		if count > 0 {

@@ -26,8 +26,8 @@ type Maintenance struct {
 	HistoryStart hlc.Timestamp
 	// RestoreParts belongs to RestoreID, or to EndedRestoreID if that is zero.
 	RestoreParts RestoreParts
-	// RestoredThrough belongs to the same restore, and is zero unless that has reached RestoreStageReplay. The
-	// cluster has at least the source cluster's commits through it, and exactly those once the restore has finished.
+	// RestoredThrough belongs to the same restore, and is zero unless that has reached RestoreStageReplay. It is
+	// parakvv1.UnfinishedReplay until the cluster has exactly the source cluster's commits through a timestamp, and then that.
 	RestoredThrough hlc.Timestamp
 }
 
@@ -158,6 +158,9 @@ func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestam
 	switch {
 	case !isClosed:
 		next.Maintenance.RestoreID, next.Maintenance.EndedRestoreID = 0, restoreID
+		if d.Maintenance.RestoredThrough == parakvv1.UnfinishedReplay {
+			next.Maintenance.RestoredThrough = 0
+		}
 		// A repeated request must not expire the snapshots that were opened since.
 		if d.Maintenance.RestoreID != 0 {
 			next.Maintenance.HistoryStart = now

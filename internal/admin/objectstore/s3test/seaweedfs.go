@@ -17,8 +17,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-// startSeaweedFS returns the URL of a new server once it has stored an object.
-func startSeaweedFS(t testing.TB, binary string) *url.URL {
+// seaweedFS is a server process that can start again on its data and ports.
+type seaweedFS struct {
+	binary, directory string
+	arguments         []string
+	endpoint          *url.URL
+	// killProcess returns once the last process has exited.
+	killProcess func()
+}
+
+// startSeaweedFS returns a new server once it has stored an object.
+func startSeaweedFS(t testing.TB, binary string) *seaweedFS {
 	directory := t.TempDir()
 	identities := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, AccessKeyID, SecretAccessKey)
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600))
@@ -32,11 +41,17 @@ func startSeaweedFS(t testing.TB, binary string) *url.URL {
 	for index, flag := range portFlags {
 		arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, ports[index]))
 	}
-	logFile, err := os.Create(filepath.Join(directory, "log"))
+	s := &seaweedFS{binary: binary, directory: directory, arguments: arguments, endpoint: &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", ports[0])}}
+	s.startProcess(t)
+	return s
+}
+
+func (s *seaweedFS) startProcess(t testing.TB) {
+	logFile, err := os.Create(filepath.Join(s.directory, "log"))
 	testcheck.RequireNoError(t, err)
 	defer logFile.Close()
-	command := exec.Command(binary, arguments...)
-	command.Dir, command.Stderr, command.Env = directory, logFile, []string{"HOME=" + directory, "TMPDIR=" + directory}
+	command := exec.Command(s.binary, s.arguments...)
+	command.Dir, command.Stderr, command.Env = s.directory, logFile, []string{"HOME=" + s.directory, "TMPDIR=" + s.directory}
 	testcheck.RequireNoError(t, command.Start())
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
@@ -46,17 +61,17 @@ func startSeaweedFS(t testing.TB, binary string) *url.URL {
 		cancel()
 		close(exited)
 	}()
-	t.Cleanup(func() {
+	s.killProcess = func() {
 		_ = command.Process.Kill()
 		<-exited
-	})
-	endpoint := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", ports[0])}
+	}
+	t.Cleanup(s.killProcess)
 	// SeaweedFS creates the bucket at an administrator's first write.
-	store := OpenStore(t, "readiness", makeConfig(endpoint.String()))
-	for attempt := 0; ; attempt++ {
-		_, err := store.PutObject(ctx, fmt.Sprint(attempt), make([]byte, 1<<20), objectstore.Absent)
+	store := OpenStore(t, "readiness", makeConfig(s.endpoint.String()))
+	for {
+		_, err := store.PutObject(ctx, fmt.Sprint(rand.Uint64()), make([]byte, 1<<20), objectstore.Absent)
 		if err == nil {
-			return endpoint
+			return
 		}
 		if ctx.Err() != nil {
 			output, _ := os.ReadFile(logFile.Name())

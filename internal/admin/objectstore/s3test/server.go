@@ -42,6 +42,7 @@ type Server struct {
 	// IsReal is set for SeaweedFS. The in-memory server checks the access key, but no signature.
 	IsReal bool
 	fault  atomic.Pointer[Fault]
+	weed   *seaweedFS
 }
 
 // StartServer returns a server that stops with the test.
@@ -51,7 +52,8 @@ func StartServer(t testing.TB) *Server {
 	s := &Server{IsReal: binary != ""}
 	var backend http.Handler
 	if s.IsReal {
-		proxy := httputil.NewSingleHostReverseProxy(startSeaweedFS(t, binary))
+		s.weed = startSeaweedFS(t, binary)
+		proxy := httputil.NewSingleHostReverseProxy(s.weed.endpoint)
 		proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 64}
 		proxy.ErrorLog = log.New(io.Discard, "", 0)
 		backend = proxy
@@ -85,6 +87,20 @@ func newMemoryBackend(t testing.TB) http.Handler {
 
 // SetFault applies to later requests. Nil ends the fault.
 func (s *Server) SetFault(fault Fault) { s.fault.Store(&fault) }
+
+// KillBackend sends SIGKILL to SeaweedFS. The in-memory server keeps running. Only the test's goroutine may call it.
+func (s *Server) KillBackend() {
+	if s.IsReal {
+		s.weed.killProcess()
+	}
+}
+
+// RestartBackend follows KillBackend.
+func (s *Server) RestartBackend(t testing.TB) {
+	if s.IsReal {
+		s.weed.startProcess(t)
+	}
+}
 
 // GetConfig returns the endpoint and the valid keys.
 func (s *Server) GetConfig() objectstore.S3Config { return makeConfig(s.Endpoint) }
