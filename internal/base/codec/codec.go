@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 )
 
 // ErrMalformed reports input that is truncated or has an invalid field.
 var ErrMalformed = errors.New("malformed encoding")
+
+var errTruncated = fmt.Errorf("%w: a field exceeds the remaining bytes, or an integer is oversized", ErrMalformed)
 
 // Value is a type with an encoding.
 type Value interface {
@@ -22,8 +25,12 @@ type Value interface {
 // Codec either appends fields to a buffer or reads them from one. After a
 // decoding error, all further fields are zero.
 type Codec struct {
-	buffer         []byte
-	decoding       bool
+	buffer []byte
+	// offset is the number of decoded bytes. Advancing it is cheaper than slicing buffer, which needs a write barrier.
+	offset   int
+	decoding bool
+	// isTruncated stands for errTruncated in err.
+	isTruncated    bool
 	clusterVersion clusterversion.Version
 	err            error
 	// itemCount is the decoded items, and maxItemCount their limit or zero.
@@ -47,31 +54,40 @@ func Append(buffer []byte, value Value) []byte {
 func Decode(data []byte, value Value) error {
 	c := NewDecoder(data)
 	value.Code(c)
-	if len(c.buffer) > 0 {
-		c.Fail("trailing_bytes=%d, expected 0", len(c.buffer))
+	if c.countRemainingBytes() > 0 {
+		c.Fail("trailing_bytes=%d, expected 0", c.countRemainingBytes())
 	}
-	return c.err
+	return c.Err()
 }
 
 // Buffer returns the bytes encoded so far, or the bytes not yet decoded. The
 // zero Codec is an encoder.
-func (c *Codec) Buffer() []byte { return c.buffer }
+func (c *Codec) Buffer() []byte { return c.buffer[c.offset:] }
+
+func (c *Codec) countRemainingBytes() int { return len(c.buffer) - c.offset }
 
 // Reset replaces the buffer.
-func (c *Codec) Reset(buffer []byte) { c.buffer, c.err = buffer, nil }
+func (c *Codec) Reset(buffer []byte) {
+	c.buffer, c.offset, c.err, c.isTruncated = buffer, 0, nil, false
+}
 
 // IsDecoding reports the direction of the codec.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 
 // Err returns the first decoding error.
-func (c *Codec) Err() error { return c.err }
+func (c *Codec) Err() error {
+	if c.isTruncated && c.err == nil {
+		return errTruncated
+	}
+	return c.err
+}
 
 // Fail records a decoding error and discards the remaining input.
 func (c *Codec) Fail(format string, arguments ...any) {
-	if c.err == nil {
+	if !c.hasFailed() {
 		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
-	c.buffer = nil
+	c.buffer, c.offset = nil, 0
 }
 
 // LimitItems bounds the items of all slices together. An item of one byte may
@@ -85,47 +101,33 @@ func (c *Codec) CountItems(itemCount int) {
 	}
 }
 
-func (c *Codec) readUvarint() uint64 {
-	if len(c.buffer) > 0 && c.buffer[0] < 0x80 {
-		value := c.buffer[0]
-		c.buffer = c.buffer[1:]
-		return uint64(value)
-	}
-	value, byteCount := binary.Uvarint(c.buffer)
-	if byteCount <= 0 {
-		c.Fail("truncated or oversized integer")
-		return 0
-	}
-	c.buffer = c.buffer[byteCount:]
-	return value
-}
-
-// readLength reads a count of items that each occupy at least one byte.
-func (c *Codec) readLength() int {
-	length := c.readUvarint()
-	if length > uint64(len(c.buffer)) {
-		c.Fail("length=%d exceeds remaining_bytes=%d", length, len(c.buffer))
-		return 0
-	}
-	return int(length)
+// failOverflow is separate from Uint, whose stack frame it would enlarge.
+//
+//go:noinline
+func (c *Codec) failOverflow(value uint64, fieldBytes uintptr) {
+	c.Fail("value=%d overflows field_bytes=%d", value, fieldBytes)
 }
 
 // Uint codes an unsigned integer as a varint.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
-	if !c.decoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
-		return
-	}
-	value := c.readUvarint()
-	if *field = T(value); uint64(*field) != value {
-		c.Fail("value=%d overflows field_type=%T", value, T(0))
+	switch offset := c.offset; {
+	case !c.decoding:
+		c.writeUvarint(uint64(*field))
+	case uint(offset) < uint(len(c.buffer)) && c.buffer[offset] < 0x80:
+		*field, c.offset = T(c.buffer[offset]), offset+1
+	default:
+		value := c.readUvarint()
+		*field = T(value)
+		if uint64(*field) != value {
+			c.failOverflow(value, unsafe.Sizeof(*field))
+		}
 	}
 }
 
 // Int codes a signed integer as a zigzag varint.
 func Int[T ~int64](c *Codec, field *T) {
 	if !c.decoding {
-		c.buffer = binary.AppendVarint(c.buffer, int64(*field))
+		c.writeUvarint(uint64(*field<<1 ^ *field>>63))
 		return
 	}
 	value := c.readUvarint()
@@ -137,7 +139,7 @@ func (c *Codec) Bound(field *int64) {
 	if !c.decoding {
 		// Flipping the sign bit moves both ends of the range next to zero.
 		offset := *field << 1 >> 1
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(offset<<1^offset>>63)<<1|uint64(offset^*field)>>63)
+		c.writeUvarint(uint64(offset<<1^offset>>63)<<1 | uint64(offset^*field)>>63)
 		return
 	}
 	value := c.readUvarint()
@@ -149,49 +151,41 @@ func Below[T ~uint64](c *Codec, field *T, reference T) {
 	if c.decoding {
 		*field = reference - T(c.readUvarint())
 	} else {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(reference-*field))
+		c.writeUvarint(uint64(reference - *field))
 	}
 }
 
 // Byte codes all 8 bits of field in one byte.
 func (c *Codec) Byte(field *uint8) {
-	switch {
-	case !c.decoding:
+	if c.decoding {
+		*field = c.readUint8()
+	} else {
 		c.buffer = append(c.buffer, *field)
-	case len(c.buffer) == 0:
-		*field = 0
-		c.Fail("a byte is missing at remaining_bytes=0")
-	default:
-		*field, c.buffer = c.buffer[0], c.buffer[1:]
 	}
 }
 
 // Fixed codes a 64-bit integer in 8 bytes, which suits timestamps and nonces.
 func Fixed[T ~uint64](c *Codec, field *T) {
-	switch {
-	case !c.decoding:
+	if c.decoding {
+		*field = T(c.readFixed())
+	} else {
 		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, uint64(*field))
-	case len(c.buffer) < 8:
-		c.Fail("a 64-bit integer is truncated to remaining_bytes=%d", len(c.buffer))
-	default:
-		*field = T(binary.LittleEndian.Uint64(c.buffer))
-		c.buffer = c.buffer[8:]
 	}
 }
 
 // Block returns the next byteCount bytes, for the caller to fill or to read. That is faster than a
 // call for each of many fields. After a decoding error it returns zeros.
-func (c *Codec) Block(byteCount int) (block []byte) {
+func (c *Codec) Block(byteCount int) []byte {
 	switch {
 	case !c.decoding:
 		c.buffer = slices.Grow(c.buffer, byteCount)[:len(c.buffer)+byteCount]
 		return c.buffer[len(c.buffer)-byteCount:]
-	case len(c.buffer) < byteCount:
-		c.Fail("block_bytes=%d exceeds remaining_bytes=%d", byteCount, len(c.buffer))
+	case c.countRemainingBytes() < byteCount:
+		c.markTruncated()
 		return make([]byte, byteCount)
 	default:
-		block, c.buffer = c.buffer[:byteCount], c.buffer[byteCount:]
-		return block
+		c.offset += byteCount
+		return c.buffer[c.offset-byteCount : c.offset]
 	}
 }
 
@@ -199,7 +193,7 @@ func (c *Codec) Block(byteCount int) (block []byte) {
 func (c *Codec) Bool(field *bool) {
 	switch {
 	case c.decoding:
-		*field = c.readUvarint() != 0
+		*field = c.readCount() != 0
 	case *field:
 		c.buffer = append(c.buffer, 1)
 	default:
@@ -209,14 +203,12 @@ func (c *Codec) Bool(field *bool) {
 
 // Bytes codes a byte slice. An empty slice decodes as nil.
 func (c *Codec) Bytes(field *[]byte) {
-	if !c.decoding {
-		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*field))), *field...)
+	if c.decoding {
+		*field = c.readBlock(c.readCount())
 		return
 	}
-	*field = nil
-	if length := c.readLength(); length > 0 {
-		*field, c.buffer = c.buffer[:length:length], c.buffer[length:]
-	}
+	c.writeUvarint(uint64(len(*field)))
+	c.buffer = append(c.buffer, *field...)
 }
 
 // String codes a string.
@@ -226,6 +218,17 @@ func (c *Codec) String(field *string) {
 	if c.decoding {
 		*field = string(data)
 	}
+}
+
+// readItemCount decodes the length of a slice whose items each have at least one byte.
+func (c *Codec) readItemCount() int {
+	count := c.readCount()
+	if count > uint64(c.countRemainingBytes()) {
+		c.markTruncated()
+		return 0
+	}
+	c.CountItems(int(count))
+	return int(count)
 }
 
 // maxPreallocatedItems keeps a forged length from allocating more memory than
@@ -246,16 +249,25 @@ func ReusedSlice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec)) 
 
 func codeSlice[T any](c *Codec, field *[]T, codeItem func(item *T, c *Codec), clearsItems bool) {
 	if !c.decoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*field)))
+		c.writeUvarint(uint64(len(*field)))
 		for index := range *field {
 			codeItem(&(*field)[index], c)
 		}
 		return
 	}
-	length := c.readLength()
-	c.CountItems(length)
+	length := c.readItemCount()
+	if length <= cap(*field) {
+		*field = (*field)[:length]
+		if clearsItems {
+			clear(*field)
+		}
+		for index := range length {
+			codeItem(&(*field)[index], c)
+		}
+		return
+	}
 	items := slices.Grow((*field)[:0], min(length, maxPreallocatedItems))
-	for index := 0; index < length && c.err == nil; index++ {
+	for index := 0; index < length && !c.hasFailed(); index++ {
 		if clearsItems || index == cap(items) {
 			var zero T
 			items = append(items, zero)

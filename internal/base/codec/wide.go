@@ -13,18 +13,24 @@ const MaxWideBytes = len(widePrefix) + 16
 
 // WideInt is Int for 128 bits.
 func (c *Codec) WideInt(field *int128.Int) {
-	if narrow, fits := field.ToInt64(); !c.codeBeyond64Bits(field, fits) {
-		Int(c, &narrow)
-		c.storeNarrow(field, narrow)
+	narrow, fits := field.ToInt64()
+	if c.isBeyond64Bits(fits) {
+		c.codeBeyond64Bits(field)
+		return
 	}
+	Int(c, &narrow)
+	c.storeNarrow(field, narrow)
 }
 
 // WideBound is Bound for 128 bits.
 func (c *Codec) WideBound(field *int128.Int) {
-	if narrow, fits := field.ToInt64(); !c.codeBeyond64Bits(field, fits) {
-		c.Bound(&narrow)
-		c.storeNarrow(field, narrow)
+	narrow, fits := field.ToInt64()
+	if c.isBeyond64Bits(fits) {
+		c.codeBeyond64Bits(field)
+		return
 	}
+	c.Bound(&narrow)
+	c.storeNarrow(field, narrow)
 }
 
 func (c *Codec) storeNarrow(field *int128.Int, narrow int64) {
@@ -33,15 +39,20 @@ func (c *Codec) storeNarrow(field *int128.Int, narrow int64) {
 	}
 }
 
-// codeBeyond64Bits returns false, and codes nothing, for a value that fits in 64 bits. A decoder ignores fits.
-func (c *Codec) codeBeyond64Bits(field *int128.Int, fits bool) bool {
-	switch {
-	case !c.decoding && !fits:
+// isBeyond64Bits reports whether the next field has widePrefix. A decoder ignores fits.
+func (c *Codec) isBeyond64Bits(fits bool) bool {
+	if !c.decoding {
+		return !fits
+	}
+	remaining := c.buffer[c.offset:]
+	return len(remaining) >= len(widePrefix) && string(remaining[:len(widePrefix)]) == widePrefix
+}
+
+func (c *Codec) codeBeyond64Bits(field *int128.Int) {
+	if c.decoding {
+		c.offset += len(widePrefix)
+	} else {
 		c.buffer = append(c.buffer, widePrefix...)
-	case c.decoding && len(c.buffer) >= len(widePrefix) && string(c.buffer[:len(widePrefix)]) == widePrefix:
-		c.buffer = c.buffer[len(widePrefix):]
-	default:
-		return false
 	}
 	high := uint64(field.High)
 	Fixed(c, &high)
@@ -52,5 +63,4 @@ func (c *Codec) codeBeyond64Bits(field *int128.Int, fits bool) bool {
 			c.Fail("value=%v has the encoding of an integer beyond 64 bits", *field)
 		}
 	}
-	return true
 }

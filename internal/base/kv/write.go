@@ -65,14 +65,20 @@ func (w *Write) IsInsertion() bool {
 
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Codec) {
-	tag := uint8(w.Effect) | uint8(w.Requires)<<effectBits
-	if w.OriginalTimestamp != 0 {
-		tag |= originalTimestampFlag
+	var tag uint8
+	if c.IsDecoding() {
+		c.Byte(&tag)
+		*w = Write{}
+		w.Effect, w.Requires = Effect(tag&(1<<effectBits-1)), Requirement(tag&^originalTimestampFlag>>effectBits)
+	} else {
+		tag = uint8(w.Effect) | uint8(w.Requires)<<effectBits
+		if w.OriginalTimestamp != 0 {
+			tag |= originalTimestampFlag
+		}
+		c.Byte(&tag)
 	}
-	if c.Byte(&tag); c.IsDecoding() {
-		*w = Write{Effect: Effect(tag & (1<<effectBits - 1)), Requires: Requirement(tag &^ originalTimestampFlag >> effectBits)}
-	}
-	if c.Bytes(&w.Key); w.Effect == EffectPut {
+	c.Bytes(&w.Key)
+	if w.Effect == EffectPut {
 		c.Bytes(&w.Value)
 	} else if w.Effect == EffectAdd {
 		c.WideInt(&w.Delta)
