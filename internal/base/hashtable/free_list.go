@@ -1,7 +1,7 @@
 package hashtable
 
 // maxFreeCount bounds the memory that a FreeList keeps after a burst.
-const maxFreeCount = 1024
+const maxFreeCount = 4096
 
 // FreeList recycles the objects that a Table points to. It returns the most
 // recently freed one, which is likely still in the cache.

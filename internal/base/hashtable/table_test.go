@@ -13,18 +13,19 @@ func TestTableEqualsAMapWhileItGrowsAndShrinks(t *testing.T) {
 	} {
 		random := rand.New(rand.NewPCG(1, 1))
 		var table Table[uint64]
-		model := map[uint64]bool{}
+		model, keys := map[uint64]bool{}, make([]uint64, 2000)
 		for step := range 200_000 {
-			key, isGrowing := random.Uint64N(2000), step/25_000%2 == 0
+			key, isGrowing := random.Uint64N(uint64(len(keys))), step/25_000%2 == 0
 			matches := func(value *uint64) bool { return *value == key }
 			if isFound := table.Find(hashKey(key), matches) != nil; isFound != model[key] || table.Count() != len(model) {
 				t.Fatalf("step=%d: key=%d has found=%t with count=%d, expected %t and %d", step, key, isFound, table.Count(), model[key], len(model))
 			}
 			if !isGrowing {
-				table.Delete(hashKey(key), matches)
+				table.Delete(hashKey(key), &keys[key])
 				delete(model, key)
 			} else if !model[key] {
-				table.Insert(hashKey(key), key)
+				keys[key] = key
+				table.Insert(hashKey(key), &keys[key])
 				model[key] = true
 			}
 		}

@@ -5,3 +5,17 @@ TEXT ·loadLine(SB), NOSPLIT, $0-8
 	MOVD address+0(FP), R0
 	PRFM (R0), PLDL1KEEP
 	RET
+
+// func loadLines(address unsafe.Pointer, byteCount uintptr)
+TEXT ·loadLines(SB), NOSPLIT, $0-16
+	MOVD address+0(FP), R0
+	MOVD byteCount+8(FP), R1
+	ADD  R0, R1, R1
+	AND  $-64, R0, R0
+
+next:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0, R0
+	CMP  R1, R0
+	BLO  next
+	RET

@@ -5,3 +5,5 @@ package prefetch
 import "unsafe"
 
 func loadLine(unsafe.Pointer) {}
+
+func loadLines(unsafe.Pointer, uintptr) {}

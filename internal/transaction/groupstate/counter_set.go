@@ -17,7 +17,7 @@ var hashSeed = maphash.MakeSeed()
 
 // counterSet holds counters by key. The zero value is empty.
 type counterSet struct {
-	table hashtable.Table[*counter]
+	table hashtable.Table[counter]
 	// unstored sorts the counters that have deltas, which only overlapping adds leave behind.
 	unstored btree.Map[string, *counter]
 	// backlogged sorts those that have a final delta.
@@ -26,10 +26,7 @@ type counterSet struct {
 }
 
 func (s *counterSet) findCounter(key []byte) *counter {
-	if found := s.table.Find(maphash.Bytes(hashSeed, key), func(k **counter) bool { return bytes.Equal((*k).key, key) }); found != nil {
-		return *found
-	}
-	return nil
+	return s.table.Find(maphash.Bytes(hashSeed, key), func(k *counter) bool { return bytes.Equal(k.key, key) })
 }
 
 // addCounter requires that the set has no counter of the key.
@@ -74,15 +71,15 @@ func (s *counterSet) listUnstoredCounters(span kv.Span) (counters []*counter) {
 
 func (s *counterSet) removeCounter(k *counter) {
 	s.updateIndexes(k, 0, false)
-	s.table.Delete(k.hash, func(other **counter) bool { return *other == k })
+	s.table.Delete(k.hash, k)
 }
 
 // listCounters returns the counters for which accept holds, in key order. A nil accept takes all.
 func (s *counterSet) listCounters(accept func(*counter) bool) []*counter {
 	var counters []*counter
 	for k := range s.table.IterateValues() {
-		if accept == nil || accept(*k) {
-			counters = append(counters, *k)
+		if accept == nil || accept(k) {
+			counters = append(counters, k)
 		}
 	}
 	slices.SortFunc(counters, func(left, right *counter) int { return bytes.Compare(left.key, right.key) })

@@ -18,13 +18,15 @@ import (
 )
 
 // windowCommandCount commands are decoded before the first is applied, so that their cache misses overlap.
-const windowCommandCount = 8
+const windowCommandCount = 16
 
 type decodedCommand struct {
 	command command.Command
 	encoded []byte
 	// resolvedID is set if the command ends a transaction's locks or its record.
 	resolvedID *kv.TransactionID
+	// prefetched is nil, or probably the state of that transaction.
+	prefetched *transactionState
 	decoder    command.Decoder
 }
 
@@ -35,10 +37,11 @@ type Workspace struct {
 	pieceBytes   int
 	entryDecoder command.EntryDecoder
 	// window holds the commands that are being applied, and storedDecoder an earlier one.
-	window        [windowCommandCount]decodedCommand
-	storedDecoder command.Decoder
-	freeCounters  hashtable.FreeList[counter]
-	freeExtras    hashtable.FreeList[extraTransactionState]
+	window           [windowCommandCount]decodedCommand
+	storedDecoder    command.Decoder
+	freeTransactions hashtable.FreeList[transactionState]
+	freeCounters     hashtable.FreeList[counter]
+	freeExtras       hashtable.FreeList[extraTransactionState]
 	// buffers holds the encoded locks and records.
 	buffers       bufferpool.Pool
 	integerBuffer [int128.MaxTextBytes]byte
@@ -96,11 +99,7 @@ func (s *State) Apply(entry []byte) error {
 		if window, commands, err = s.decodeWindow(commands); err != nil {
 			return err
 		}
-		for index := range window {
-			if id := window[index].resolvedID; id != nil {
-				s.prefetchTransactionState(*id)
-			}
-		}
+		s.prefetchResolutions(window)
 		for index := range window {
 			if err := s.applyCommand(window[index].command, window[index].encoded); err != nil {
 				return err
@@ -140,18 +139,34 @@ func (s *State) decodeWindow(commands []byte) (window []decodedCommand, remainin
 	return s.window[:count], commands, nil
 }
 
-func (s *State) prefetchTransactionState(id kv.TransactionID) {
-	if e := s.findTransactionState(id); e != nil {
-		if e.soleCounter != nil {
-			prefetch.LoadLine(&e.soleCounter.pendingLockTimestamps)
-			prefetch.LoadLine(&e.soleCounter.base)
-			prefetch.LoadLine(&e.soleCounter.firstDelta)
-		} else {
-			prefetch.LoadBytes(e.firstLock[e.solePut.keyStart:])
+// prefetchResolutions loads what the window's resolutions read. The second pass needs the results
+// of the first, but the cache misses within a pass overlap.
+func (s *State) prefetchResolutions(window []decodedCommand) {
+	for index := range window {
+		next := &window[index]
+		next.prefetched = nil
+		if next.resolvedID != nil {
+			next.prefetched = s.transactions.PeekValue(next.resolvedID.Hash())
 		}
-		if e.extra != nil {
-			prefetch.LoadLine(e.extra)
+		if next.prefetched != nil {
+			prefetch.LoadObject(next.prefetched)
 		}
+	}
+	for index := range window {
+		if e := window[index].prefetched; e != nil {
+			e.prefetchLock()
+		}
+	}
+}
+
+func (e *transactionState) prefetchLock() {
+	if e.soleCounter != nil {
+		prefetch.LoadObject(e.soleCounter)
+	} else {
+		prefetch.LoadBytes(e.firstLock[e.solePut.keyStart:])
+	}
+	if e.extra != nil {
+		prefetch.LoadLine(e.extra)
 	}
 }
 
@@ -349,8 +364,13 @@ func (s *State) codeRemainder(c *codec.Codec) {
 			(*e).code(c)
 			return
 		}
-		var decoded transactionState
+		// The Workspace may be nil or belong to another goroutine, so its free list is not used.
+		decoded := new(transactionState)
 		decoded.code(c)
-		*s.getOrCreateTransactionState(decoded.id) = decoded
+		if s.HasTransaction(decoded.id) {
+			c.Fail("transaction %v has two states", decoded.id)
+			return
+		}
+		s.transactions.Insert(decoded.id.Hash(), decoded)
 	})
 }

@@ -205,7 +205,10 @@ func (s *State) getOrCreateTransactionState(id kv.TransactionID) *transactionSta
 	if e := s.findTransactionState(id); e != nil {
 		return e
 	}
-	return s.transactions.Insert(id.Hash(), transactionState{id: id})
+	e := s.freeTransactions.Take()
+	e.id = id
+	s.transactions.Insert(id.Hash(), e)
+	return e
 }
 
 func (s *State) deleteTransactionState(deleted *transactionState) {
@@ -214,8 +217,9 @@ func (s *State) deleteTransactionState(deleted *transactionState) {
 		*deleted.extra = extraTransactionState{}
 		s.freeExtras.Free(deleted.extra)
 	}
-	id := deleted.id
-	s.transactions.Delete(id.Hash(), func(e *transactionState) bool { return e.id == id })
+	s.transactions.Delete(deleted.id.Hash(), deleted)
+	*deleted = transactionState{}
+	s.freeTransactions.Free(deleted)
 }
 
 func (s *State) listTransactionStates() []*transactionState {

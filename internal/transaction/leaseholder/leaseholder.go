@@ -90,7 +90,7 @@ type Leaseholder struct {
 	state   *groupstate.State
 	locks   *locktable.Table
 
-	participants     hashtable.Table[*participant]
+	participants     hashtable.Table[participant]
 	participantOrder []orderedParticipant
 	// waiting may include requests that were completed since the last sweep.
 	waiting []*request

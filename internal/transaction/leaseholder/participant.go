@@ -95,10 +95,7 @@ func (p *participant) isPartOf(accepted *acceptedPrepare, sequence command.Seque
 }
 
 func (l *Leaseholder) findParticipant(id kv.TransactionID) *participant {
-	if found := l.participants.Find(id.Hash(), func(p **participant) bool { return (*p).Transaction.ID == id }); found != nil {
-		return *found
-	}
-	return nil
+	return l.participants.Find(id.Hash(), func(p *participant) bool { return p.Transaction.ID == id })
 }
 
 func (l *Leaseholder) getOrCreateParticipant(transaction *command.Transaction) *participant {
@@ -131,7 +128,7 @@ func (l *Leaseholder) releaseParticipant(p *participant) {
 	l.participantOrder[p.position], l.participantOrder[last].position = l.participantOrder[last], p.position
 	l.participantOrder[last] = orderedParticipant{}
 	l.participantOrder = l.participantOrder[:last]
-	l.participants.Delete(p.Transaction.ID.Hash(), func(other **participant) bool { return *other == p })
+	l.participants.Delete(p.Transaction.ID.Hash(), p)
 	l.cancelRecovery(p)
 	l.addLockBytes(p, -p.lockBytes) // A handover may have taken its locks.
 	*p = participant{}

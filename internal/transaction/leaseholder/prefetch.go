@@ -41,8 +41,8 @@ func (l *Leaseholder) prefetchResolutions(commands []command.Resolve) {
 		l.participants.PrefetchSlot(commands[index].ID.Hash())
 	}
 	for index := range commands {
-		if found := l.participants.Find(commands[index].ID.Hash(), func(**participant) bool { return true }); found != nil {
-			prefetch.LoadObject(*found)
+		if p := l.participants.PeekValue(commands[index].ID.Hash()); p != nil {
+			prefetch.LoadObject(p)
 		}
 	}
 }

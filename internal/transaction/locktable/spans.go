@@ -44,7 +44,7 @@ func (t *Table) getKeyOrder() *keyOrder {
 	if o.tree == nil {
 		o.tree = btree.NewBTreeGOptions(func(left, right *keyState) bool { return bytes.Compare(left.key, right.key) < 0 }, btree.Options{NoLocks: true})
 		for state := range t.keys.IterateValues() {
-			o.tree.Set(*state)
+			o.tree.Set(state)
 		}
 	}
 	o.updateCount = 0

@@ -113,7 +113,7 @@ type keyState struct {
 // Table holds the locks of one group.
 type Table struct {
 	*Pool
-	keys  hashtable.Table[*keyState]
+	keys  hashtable.Table[keyState]
 	order keyOrder
 	spans spanTree
 	// spanClaims are those of ClaimSpans, and claimantCount is the number of waiters with the claim of a Block.
@@ -142,10 +142,11 @@ func New(pool *Pool) *Table { return &Table{Pool: pool} }
 var hashSeed = maphash.MakeSeed()
 
 func (t *Table) findKey(key []byte) *keyState {
-	if found := t.keys.Find(maphash.Bytes(hashSeed, key), func(s **keyState) bool { return bytes.Equal((*s).key, key) }); found != nil {
-		return *found
-	}
-	return nil
+	return t.findHashedKey(key, maphash.Bytes(hashSeed, key))
+}
+
+func (t *Table) findHashedKey(key []byte, hash uint64) *keyState {
+	return t.keys.Find(hash, func(s *keyState) bool { return bytes.Equal(s.key, key) })
 }
 
 func (s *keyState) findLock(owner *Owner) *lock {
@@ -275,10 +276,11 @@ func (t *Table) IsInserting(owner *Owner, key []byte) bool {
 }
 
 func (t *Table) getOrCreateKey(key []byte) *keyState {
-	state := t.findKey(key)
+	hash := maphash.Bytes(hashSeed, key)
+	state := t.findHashedKey(key, hash)
 	if state == nil {
 		state = t.freeKeys.Take()
-		*state = keyState{hash: maphash.Bytes(hashSeed, key), spareContention: state.spareContention}
+		state.hash, state.bounds = hash, bounds{} // dropIfUnused has left the other fields empty.
 		state.key = append(state.shortKey[:0], key...)
 		t.keys.Insert(state.hash, state)
 		t.order.addKey(state)
@@ -394,7 +396,7 @@ func (t *Table) dropLock(l *lock) {
 func (t *Table) dropIfUnused(state *keyState) {
 	if c := state.contention; state.first == nil && (c == nil || (c.claims.isEmpty() && c.extraClaims.isEmpty() && len(c.reads) == 0)) {
 		t.order.removeKey(state)
-		t.keys.Delete(state.hash, func(s **keyState) bool { return *s == state })
+		t.keys.Delete(state.hash, state)
 		state.key, state.contention = nil, nil
 		t.freeKeys.Free(state)
 	}
