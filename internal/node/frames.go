@@ -125,8 +125,8 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 	// An append, a snapshot or an eviction would change the data of an abandoned node.
 	if !n.isProcessingDisabled.Load() && (r.loop == n.control.loop || !n.liveness.IsFenced(frame.to)) {
 		n.environment.SendFrame(r.loop.context.LoopIndex, frame.to, encoded)
-		n.config.Metrics.Count(metrics.FrameSent)
-		frame.phases.countFrame(n.config.Metrics)
+		r.loop.context.Metrics.Count(metrics.FrameSent)
+		frame.phases.countFrame(r.loop.context.Metrics)
 	}
 	if cap(encoded) > targetFrameBytes {
 		bufferpool.FreeLarge(encoded)

@@ -45,20 +45,29 @@ func resetBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// postEnvelopes queues a copy of encoded. Any goroutine may call it.
-func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, delivery tracing.Delivery, encoded []byte) {
+// postEnvelopes queues a copy of the runs whose target is l, and clears that target. Any goroutine may call it.
+func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, delivery tracing.Delivery, runs []envelopeRun) {
 	l.mutex.Lock()
 	// A shard must get no message of a peer's previous run after one of its next run, so
 	// the check needs the mutex. The control loop tells the sender that it is superseded or abandoned.
-	if header != nil && l != l.node.control.loop && (l.node.liveness.IsSuperseded(from, header) || l.node.liveness.IsFenced(from)) {
+	isDropped := header != nil && l != l.node.control.loop && (l.node.liveness.IsSuperseded(from, header) || l.node.liveness.IsFenced(from))
+	source := envelopeSource{node: from, delivery: delivery, start: len(l.inbox.envelopes)}
+	for index := range runs {
+		if run := &runs[index]; run.target == l {
+			run.target = nil
+			if !isDropped {
+				l.inbox.envelopes = append(l.inbox.envelopes, run.encoded...)
+			}
+		}
+	}
+	if isDropped {
 		l.mutex.Unlock()
 		return
 	}
-	source := envelopeSource{node: from, delivery: delivery, start: len(l.inbox.envelopes), end: len(l.inbox.envelopes) + len(encoded)}
+	source.end = len(l.inbox.envelopes)
 	if header != nil {
 		source.queueDelay, source.queueing, source.clock = time.Duration(header.QueueDelay), time.Duration(header.Queueing), header.Clock
 	}
-	l.inbox.envelopes = append(l.inbox.envelopes, encoded...)
 	l.inbox.sources = append(l.inbox.sources, source)
 	l.unlockAndWake()
 }

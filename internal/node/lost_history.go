@@ -19,7 +19,7 @@ func (n *Node) receiveDivergentFrame(from kv.NodeID, header wire.FrameHeader, en
 		case kind == wire.KindHeartbeat:
 			n.control.post(func() { n.control.placer.RejectLostHistory(from, header.DirectoryVersion, header.HistoryID) })
 		case kind == wire.KindDirectoryOffer && n.control.taskLoop.Marker.AdmitVersion(envelope.Version):
-			n.control.postEnvelopes(from, &header, tracing.Delivery{}, encoded[:byteCount])
+			n.control.postEnvelopes(from, &header, tracing.Delivery{}, []envelopeRun{{n.control.loop, encoded[:byteCount]}})
 		}
 		encoded = encoded[byteCount:]
 	}

@@ -42,35 +42,52 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte, unreadTime time.Durati
 	return n.distributeEnvelopes(from, &header, delivery, encoded)
 }
 
-// distributeEnvelopes copies each run of envelopes for one loop to that loop. header is nil
-// for the node's own messages.
+// envelopeRun is consecutive envelopes for one loop.
+type envelopeRun struct {
+	target  *loop
+	encoded []byte
+}
+
+// distributeEnvelopes copies the envelopes to their loops. It locks a loop once for many runs, because
+// the groups in a frame alternate between the loops. header is nil for the node's own messages.
 func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, delivery tracing.Delivery, encoded []byte) error {
+	var buffer [32]envelopeRun
+	var envelope wire.Envelope
+	runs := buffer[:0]
 	for len(encoded) > 0 {
-		var target *loop
-		runBytes := 0
-		for envelope := (wire.Envelope{}); runBytes < len(encoded); {
-			kind, _, byteCount, err := envelope.DecodeAddress(encoded[runBytes:])
-			if err != nil {
-				return err
-			}
-			if header != nil && !n.control.taskLoop.Marker.AdmitVersion(envelope.Version) {
-				return n.checkMessageVersion(envelope.Version)
-			}
-			l := n.findLoop(&envelope, kind)
-			if envelope.Group == kv.SystemGroupID && kind.IsForReplica() && n.hasMissedAbandonment(header) {
-				l = nil
-			}
-			if runBytes > 0 && l != target {
-				break
-			}
-			target, runBytes = l, runBytes+byteCount
+		kind, _, byteCount, err := envelope.DecodeAddress(encoded)
+		if err != nil {
+			return err
 		}
-		if target != nil {
-			target.postEnvelopes(from, header, delivery, encoded[:runBytes])
+		if header != nil && !n.control.taskLoop.Marker.AdmitVersion(envelope.Version) {
+			return n.checkMessageVersion(envelope.Version)
 		}
-		encoded = encoded[runBytes:]
+		target := n.findLoop(&envelope, kind)
+		if envelope.Group == kv.SystemGroupID && kind.IsForReplica() && n.hasMissedAbandonment(header) {
+			target = nil
+		}
+		switch last := len(runs) - 1; {
+		case last >= 0 && runs[last].target == target:
+			runs[last].encoded = runs[last].encoded[:len(runs[last].encoded)+byteCount]
+		case len(runs) == len(buffer):
+			postRuns(from, header, delivery, runs)
+			runs = append(runs[:0], envelopeRun{target, encoded[:byteCount]})
+		default:
+			runs = append(runs, envelopeRun{target, encoded[:byteCount]})
+		}
+		encoded = encoded[byteCount:]
 	}
+	postRuns(from, header, delivery, runs)
 	return nil
+}
+
+// postRuns drops the runs without a target.
+func postRuns(from kv.NodeID, header *wire.FrameHeader, delivery tracing.Delivery, runs []envelopeRun) {
+	for index := range runs {
+		if target := runs[index].target; target != nil {
+			target.postEnvelopes(from, header, delivery, runs[index:])
+		}
+	}
 }
 
 // findLoop returns the loop that handles the envelope, or nil if it is misaddressed.

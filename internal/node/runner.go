@@ -109,7 +109,7 @@ func (r *runner) runLoops(loops []*loop) time.Duration {
 	if r.loop != n.control.loop {
 		n.shardBusyTime.Add(int64(finishedAt - r.now))
 	}
-	n.config.Metrics.Observe(metrics.StageEventBatch, finishedAt-r.now)
+	r.loop.context.Metrics.Observe(metrics.StageEventBatch, finishedAt-r.now)
 	return max(0, dueAt-finishedAt)
 }
 

@@ -35,30 +35,34 @@ const (
 
 var stageNames = [stageCount]string{"lock_wait", "log_sync", "consensus", "commit", "record", "resolution", "event_batch", "handover_freeze", "admission"}
 
-var eventDescription = prometheus.NewDesc("parakv_events_total", "Protocol events on this node.", []string{"event"}, nil)
+var (
+	eventDescription = prometheus.NewDesc("parakv_events_total", "Protocol events on this node.", []string{"event"}, nil)
+	stageDescription = prometheus.NewDesc("parakv_commit_stage_seconds", "Duration of each stage of a commit.", []string{"stage"}, nil)
+)
+
+// stripeCount is enough for each event loop of most nodes to have its own stripe.
+const stripeCount = 8
 
 // Set holds the metrics of one node. It implements prometheus.Collector.
+//
+// The values are sums over stripes. A Set records in one of them, so event loops with different stripes write no common cache line.
 type Set struct {
-	counts     []atomic.Uint64
-	histograms *prometheus.HistogramVec
-	stages     [stageCount]prometheus.Observer
+	stripes *[stripeCount]Set
+	counts  []atomic.Uint64
+	stages  *[stageCount]histogram
 }
 
 // New returns a Set with all counts at zero.
 func New() *Set {
-	s := &Set{
-		counts: make([]atomic.Uint64, len(eventNames)),
-		histograms: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name:    "parakv_commit_stage_seconds",
-			Help:    "Duration of each stage of a commit.",
-			Buckets: prometheus.ExponentialBucketsRange(0.0001, 10, 41),
-		}, []string{"stage"}),
+	stripes := new([stripeCount]Set)
+	for index := range stripes {
+		stripes[index] = Set{stripes: stripes, counts: make([]atomic.Uint64, len(eventNames)), stages: new([stageCount]histogram)}
 	}
-	for stage, name := range stageNames {
-		s.stages[stage] = s.histograms.WithLabelValues(name)
-	}
-	return s
+	return &stripes[0]
 }
+
+// GetLoopStripe returns a Set with the same values, for the use of one event loop.
+func (s *Set) GetLoopStripe(loopIndex int) *Set { return &s.stripes[(loopIndex+1)%stripeCount] }
 
 // Count records one occurrence of event.
 func (s *Set) Count(event Event) { s.counts[event].Add(1) }
@@ -67,15 +71,21 @@ func (s *Set) Count(event Event) { s.counts[event].Add(1) }
 func (s *Set) Add(event Event, count uint64) { s.counts[event].Add(count) }
 
 // Observe records the duration of a stage.
-func (s *Set) Observe(stage Stage, duration time.Duration) {
-	s.stages[stage].Observe(duration.Seconds())
+func (s *Set) Observe(stage Stage, duration time.Duration) { s.stages[stage].observeDuration(duration) }
+
+// GetCount returns how often event has occurred.
+func (s *Set) GetCount(event Event) (count uint64) {
+	for index := range s.stripes {
+		count += s.stripes[index].counts[event].Load()
+	}
+	return count
 }
 
 // GetEventCounts returns the count of every event by name.
 func (s *Set) GetEventCounts() map[string]uint64 {
 	counts := make(map[string]uint64, len(eventNames))
 	for event, name := range eventNames {
-		counts[name] = s.counts[event].Load()
+		counts[name] = s.GetCount(Event(event))
 	}
 	return counts
 }
@@ -83,7 +93,7 @@ func (s *Set) GetEventCounts() map[string]uint64 {
 // Describe implements prometheus.Collector.
 func (s *Set) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- eventDescription
-	s.histograms.Describe(descriptions)
+	descriptions <- stageDescription
 }
 
 // Collect implements prometheus.Collector.
@@ -91,8 +101,7 @@ func (s *Set) Collect(samples chan<- prometheus.Metric) {
 	for name, count := range s.GetEventCounts() {
 		samples <- prometheus.MustNewConstMetric(eventDescription, prometheus.CounterValue, float64(count), name)
 	}
-	s.histograms.Collect(samples)
+	for stage := range stageCount {
+		samples <- s.makeStageSample(stage)
+	}
 }
-
-// GetCount returns how often event has occurred.
-func (s *Set) GetCount(event Event) uint64 { return s.counts[event].Load() }

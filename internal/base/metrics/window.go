@@ -1,10 +1,5 @@
 package metrics
 
-import (
-	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
-)
-
 // Bucket counts the durations above LowerSeconds and up to UpperSeconds. The
 // bounds are equal in the last bucket, which has no upper limit.
 type Bucket struct {
@@ -48,14 +43,13 @@ func (w *Window) GetBuckets(stage Stage) (buckets []Bucket) {
 }
 
 func (s *Set) readBuckets(stage Stage) (buckets []Bucket) {
-	var metric dto.Metric
-	// Writing a histogram has no error path.
-	_ = s.stages[stage].(prometheus.Metric).Write(&metric)
 	var lowerSeconds float64
-	var lowerCount uint64
-	for _, bucket := range metric.GetHistogram().GetBucket() {
-		buckets = append(buckets, Bucket{lowerSeconds, bucket.GetUpperBound(), bucket.GetCumulativeCount() - lowerCount})
-		lowerSeconds, lowerCount = bucket.GetUpperBound(), bucket.GetCumulativeCount()
+	for index := range boundCount + 1 {
+		bucket := Bucket{LowerSeconds: lowerSeconds, UpperSeconds: boundSeconds[min(index, boundCount-1)]}
+		for stripe := range s.stripes {
+			bucket.Count += s.stripes[stripe].stages[stage].buckets[index].Load()
+		}
+		buckets, lowerSeconds = append(buckets, bucket), bucket.UpperSeconds
 	}
-	return append(buckets, Bucket{lowerSeconds, lowerSeconds, metric.GetHistogram().GetSampleCount() - lowerCount})
+	return buckets
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -45,6 +46,9 @@ func (d *Directory) buildIndexes() {
 func (d *Directory) CountGroupsWithRanges() int { return d.groupWithRangesCount }
 
 func readPrefix(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
 	var padded [8]byte
 	copy(padded[:], key)
 	return binary.BigEndian.Uint64(padded[:])
@@ -54,12 +58,22 @@ func readPrefix(key []byte) uint64 {
 func (d *Directory) FindRangeIndex(key []byte) int {
 	prefix := readPrefix(key)
 	first, end := int(d.firstRoutes[prefix>>(64-radixBits)]), int(d.firstRoutes[prefix>>(64-radixBits)+1])
+	first += countRoutesBelow(d.routes[first:end], prefix)
+	if first == end || d.routes[first].prefix != prefix {
+		return first - 1
+	}
 	return first + sort.Search(end-first, func(offset int) bool {
-		if start := d.routes[first+offset].prefix; start != prefix {
-			return start > prefix
-		}
-		return bytes.Compare(d.Ranges[first+offset].Start, key) > 0
+		return d.routes[first+offset].prefix > prefix || bytes.Compare(d.Ranges[first+offset].Start, key) > 0
 	}) - 1
+}
+
+// countRoutesBelow is a binary search without branches, half of which a random key would mispredict.
+func countRoutesBelow(routes []route, prefix uint64) (count int) {
+	for length := len(routes); length > 0; length /= 2 {
+		_, isBelow := bits.Sub64(routes[count+length/2].prefix, prefix, 0)
+		count += (length - length/2) & -int(isBelow)
+	}
+	return count
 }
 
 // PrefetchRoute starts the cache misses of a following FindRangeIndex of key.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -27,6 +28,14 @@ type PrepareItem struct {
 	Prepare Prepare
 	// record backs a decoded Prepare.Staging.
 	record command.Record
+}
+
+// AddItem appends a shallow copy of prepare. Unlike a literal, it copies that only once.
+func (m *PrepareBatch) AddItem(id CallID, prepare *Prepare) {
+	m.Items = slices.Grow(m.Items, 1)[:len(m.Items)+1]
+	item := &m.Items[len(m.Items)-1]
+	item.CallID = id
+	item.Prepare = *prepare
 }
 
 func (*PrepareBatch) GetKind() Kind { return KindPrepareBatch }
@@ -85,14 +94,16 @@ func codeAcknowledgements(c *codec.Codec, acknowledgements *[]Acknowledgement) {
 		codec.Fixed(c, &m.CallID)
 		codec.Fixed(c, &m.LockTimestamp)
 		c.Bytes(&m.Rejection)
-		if c.IsDecoding() {
-			m.Rejection, m.Path = bytes.Clone(m.Rejection), previousPath
+		if c.IsDecoding() && m.Rejection != nil {
+			m.Rejection = bytes.Clone(m.Rejection)
 		}
 		hasNewPath := !c.IsDecoding() && m.Path != previousPath
 		c.Bool(&hasNewPath)
 		if hasNewPath {
 			m.Path.Code(c)
 			previousPath = m.Path
+		} else if c.IsDecoding() {
+			m.Path = previousPath
 		}
 	})
 }

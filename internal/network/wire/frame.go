@@ -44,41 +44,39 @@ type Envelope struct {
 	MayWait bool
 }
 
-// envelopeLengthBytes precede an envelope, so that it can be routed without decoding its body.
-const envelopeLengthBytes = 4
+// An envelope starts with an address of fixed size, so that it can be routed without decoding its body:
+//
+//	size of the body (4) | Origin (4) | Group (4) | CallID (8) | kind (1) | Version (1)
+const addressBytes = 22
 
 // Code implements codec.Value for encoding only; see Decoder.
 func (e *Envelope) Code(c *codec.Codec) {
 	start := len(c.Buffer())
-	c.Reset(append(c.Buffer(), 0, 0, 0, 0))
-	kind := e.Body.GetKind()
-	e.codeAddress(&kind, c)
+	address := (*[addressBytes]byte)(c.Block(addressBytes))
+	binary.LittleEndian.PutUint32(address[4:], uint32(e.Origin))
+	binary.LittleEndian.PutUint32(address[8:], uint32(e.Group))
+	binary.LittleEndian.PutUint64(address[12:], uint64(e.CallID))
+	address[20], address[21] = uint8(e.Body.GetKind()), uint8(e.Version)
 	c.SetClusterVersion(e.Version)
-	if e.Body.Code(c); c.Err() != nil {
-		return
+	e.Body.Code(c)
+	if c.Err() == nil {
+		binary.LittleEndian.PutUint32(c.Buffer()[start:], uint32(len(c.Buffer())-start-addressBytes))
 	}
-	binary.LittleEndian.PutUint32(c.Buffer()[start:], uint32(len(c.Buffer())-start-envelopeLengthBytes))
-}
-
-func (e *Envelope) codeAddress(kind *Kind, c *codec.Codec) {
-	codec.Uint(c, kind)
-	c.Byte((*uint8)(&e.Version))
-	codec.Uint(c, &e.Origin)
-	codec.Uint(c, &e.Group)
-	codec.Fixed(c, &e.CallID)
 }
 
 // DecodeAddress reads all but the body of the first envelope in data, and returns its size.
 func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount int, err error) {
-	if len(data) < envelopeLengthBytes || int(binary.LittleEndian.Uint32(data)) > len(data)-envelopeLengthBytes {
+	if len(data) < addressBytes || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-addressBytes) {
 		return 0, nil, 0, fmt.Errorf("%w: an envelope is truncated to remaining_bytes=%d", codec.ErrMalformed, len(data))
 	}
-	byteCount = envelopeLengthBytes + int(binary.LittleEndian.Uint32(data))
-	c := codec.MakeDecoder(data[envelopeLengthBytes:byteCount])
-	if e.codeAddress(&kind, &c); constructors[kind] == nil {
-		c.Fail("unknown message kind=%d", kind)
+	address := (*[addressBytes]byte)(data)
+	e.Origin, e.Group = kv.NodeID(binary.LittleEndian.Uint32(address[4:])), kv.GroupID(binary.LittleEndian.Uint32(address[8:]))
+	e.CallID, kind, e.Version = CallID(binary.LittleEndian.Uint64(address[12:])), Kind(address[20]), clusterversion.Version(address[21])
+	if constructors[kind] == nil {
+		return 0, nil, 0, fmt.Errorf("%w: unknown message kind=%d", codec.ErrMalformed, kind)
 	}
-	return kind, c.Buffer(), byteCount, c.Err()
+	byteCount = addressBytes + int(binary.LittleEndian.Uint32(data))
+	return kind, data[addressBytes:byteCount], byteCount, nil
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.

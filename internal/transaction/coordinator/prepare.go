@@ -4,7 +4,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
-	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 // buildPrepares returns one Prepare per group for the unsent keys and the spans.
@@ -35,18 +34,23 @@ func (t *transaction) buildPrepares(keyIndexes []int, spans []kv.Span, hasRecord
 	prepares, writes := t.allocatePrepares(len(shares), len(keyIndexes))
 	for index, share := range shares {
 		t.lastSequence++
-		prepares[index].call = router.Call{Group: share.group}
-		prepares[index].request = wire.Prepare{Prepare: command.Prepare{Transaction: t.meta, Sequence: t.lastSequence, Writes: writes[:0:share.writeCount], ReadSpans: share.spans}}
-		prepares[index].request.Generation = t.context.Directory.Groups[share.group].Generation
+		// A literal would be built on the stack and then copied.
+		prepares[index] = prepareCall{}
+		prepares[index].call.Group = share.group
+		request := &prepares[index].request
+		request.Transaction, request.Sequence = t.meta, t.lastSequence
+		request.Writes, request.ReadSpans = writes[:0:share.writeCount], share.spans
+		request.Generation = t.context.Directory.Groups[share.group].Generation
 		if len(share.spans) > 0 {
-			prepares[index].request.ReadTimestamp = t.validThrough
+			request.ReadTimestamp = t.validThrough
 		}
 		writes = writes[share.writeCount:]
 	}
 	for _, keyIndex := range keyIndexes {
 		if entry := &t.keys[keyIndex]; entry.isUnsent {
 			index, _ := t.groupIndexes.getOrCreateIndex(int(t.getGroup(entry)))
-			prepares[index].request.Writes, entry.isUnsent = append(prepares[index].request.Writes, entry.write), false
+			prepares[index].request.Writes = append(prepares[index].request.Writes, entry.write)
+			entry.isUnsent = false
 			if entry.wasRead() && !entry.version.Exists && entry.write.ReadVersion != 0 {
 				prepares[index].request.ReadTimestamp = t.validThrough // The deletion may expire before it is validated.
 			}

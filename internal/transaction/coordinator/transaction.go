@@ -301,7 +301,9 @@ func (t *transaction) getOrCreateKeyIndex(key []byte) int {
 			}
 		}
 	}
-	t.keys = append(t.keys, keyEntry{write: kv.Write{Key: key}, rangeIndex: t.context.Directory.FindRangeIndex(key)})
+	t.keys = append(t.keys, keyEntry{})
+	entry := &t.keys[len(t.keys)-1]
+	entry.write.Key, entry.rangeIndex = key, t.context.Directory.FindRangeIndex(key)
 	return len(t.keys) - 1
 }
 

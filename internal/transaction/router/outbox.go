@@ -16,33 +16,41 @@ import (
 // maxBatchBytes ends a batch, so that its evaluation is one short step of the leaseholder.
 const maxBatchBytes = 64 << 10
 
+// maxRetainedCallCount bounds the capacity that the queue of a group keeps after a burst.
+const maxRetainedCallCount = 1024
+
 // outbox holds the calls of the current batch interval. It names them by ID, so a call that ends or
 // is reused before the batch leaves is left out.
 type outbox struct {
-	pacer  pacing.Pacer
-	queue  []queuedCall
-	sendAt time.Duration
-	batch  wire.PrepareBatch
-	result wire.PrepareResult
-}
-
-type queuedCall struct {
-	group kv.GroupID
-	id    wire.CallID
+	pacer pacing.Pacer
+	// queuedCalls is indexed by group, and queuedGroups lists the groups that have any.
+	queuedCalls  [][]wire.CallID
+	queuedGroups []kv.GroupID
+	sendAt       time.Duration
+	batch        wire.PrepareBatch
+	result       wire.PrepareResult
 }
 
 func (r *Router) queueCall(call *Call) {
-	if len(r.queue) == 0 {
+	if len(r.queuedGroups) == 0 {
 		r.sendAt = r.context.ScheduleBatch(&r.pacer, r.context.Pacing.GetInterval())
 	}
-	if !call.isQueued {
-		call.isQueued, r.queue = true, append(r.queue, queuedCall{call.Group, call.id})
+	if call.isQueued {
+		return
 	}
+	if missingCount := int(call.Group) + 1 - len(r.queuedCalls); missingCount > 0 {
+		r.queuedCalls = append(r.queuedCalls, make([][]wire.CallID, missingCount)...)
+	}
+	ids := &r.queuedCalls[call.Group]
+	if len(*ids) == 0 {
+		r.queuedGroups = append(r.queuedGroups, call.Group)
+	}
+	call.isQueued, *ids = true, append(*ids, call.id)
 }
 
 // GetNextSendTime returns when SendDueCalls has calls to send.
 func (r *Router) GetNextSendTime() time.Duration {
-	if len(r.queue) == 0 {
+	if len(r.queuedGroups) == 0 {
 		return math.MaxInt64
 	}
 	return r.sendAt
@@ -53,12 +61,28 @@ func (r *Router) SendDueCalls() {
 	if r.context.Now < r.GetNextSendTime() {
 		return
 	}
-	slices.SortStableFunc(r.queue, func(left, right queuedCall) int { return cmp.Compare(left.group, right.group) })
+	slices.Sort(r.queuedGroups)
+	callCount, totalBytes := 0, 0
+	for _, group := range r.queuedGroups {
+		ids := r.queuedCalls[group]
+		callCount, totalBytes = callCount+len(ids), totalBytes+r.sendGroupCalls(ids)
+		r.queuedCalls[group] = ids[:0]
+		if cap(ids) > maxRetainedCallCount {
+			r.queuedCalls[group] = nil
+		}
+	}
+	r.context.Metrics.Add(metrics.CallSent, uint64(callCount))
+	r.context.Metrics.Add(metrics.CallBytes, uint64(totalBytes))
+	r.queuedGroups = r.queuedGroups[:0]
+}
+
+// sendGroupCalls returns the size of the Prepares that it has sent.
+func (r *Router) sendGroupCalls(ids []wire.CallID) (totalBytes int) {
 	// first is the first call of the open batch.
 	var first *Call
-	batchBytes, totalBytes := 0, 0
-	for _, queued := range r.queue {
-		call := r.findCall(queued.id)
+	batchBytes := 0
+	for _, id := range ids {
+		call := r.findCall(id)
 		if call == nil {
 			continue
 		}
@@ -76,18 +100,16 @@ func (r *Router) SendDueCalls() {
 		}
 		prepareBytes := prepare.CountBytes()
 		first, batchBytes, totalBytes = cmp.Or(first, call), batchBytes+prepareBytes, totalBytes+prepareBytes
-		r.batch.Items = append(r.batch.Items, wire.PrepareItem{CallID: call.id, Prepare: *prepare})
+		r.batch.AddItem(call.id, prepare)
 	}
 	if first != nil {
 		r.sendBatch(first)
 	}
-	r.context.Metrics.Add(metrics.CallSent, uint64(len(r.queue)))
-	r.context.Metrics.Add(metrics.CallBytes, uint64(totalBytes))
-	r.queue = r.queue[:0]
+	return totalBytes
 }
 
 func (c *Call) sharesRoute(other *Call) bool {
-	return c.Group == other.Group && c.target == other.target && c.isRelayed == other.isRelayed
+	return c.target == other.target && c.isRelayed == other.isRelayed
 }
 
 func (r *Router) sendBatch(first *Call) {
