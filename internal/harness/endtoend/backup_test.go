@@ -96,7 +96,7 @@ func (l *ledgerLoad) applyTransfers(rows map[string]string, timestamp client.Tim
 	}
 }
 
-func connectToCluster(t *testing.T, cluster *localcluster.Cluster, restoreID uint64) *client.DB {
+func connectToCluster(t testing.TB, cluster *localcluster.Cluster, restoreID uint64) *client.DB {
 	db, err := client.Connect(newTestContext(t), client.Config{Endpoints: localcluster.ListAddresses(cluster.ListNodes()), RequestTimeout: hangTimeout, RestoreID: restoreID})
 	checkNoError(t, err)
 	t.Cleanup(func() { db.Close() })

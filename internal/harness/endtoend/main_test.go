@@ -68,7 +68,7 @@ func newCommand(t testing.TB, arguments ...string) *exec.Cmd {
 }
 
 // runParakv returns the standard output of a command that must succeed.
-func runParakv(t *testing.T, arguments ...string) string {
+func runParakv(t testing.TB, arguments ...string) string {
 	t.Helper()
 	command := newCommand(t, arguments...)
 	var stderr strings.Builder
@@ -81,7 +81,7 @@ func runParakv(t *testing.T, arguments ...string) string {
 }
 
 // runForJSON decodes the last line of a command's standard output.
-func runForJSON[Result any](t *testing.T, arguments ...string) (result Result) {
+func runForJSON[Result any](t testing.TB, arguments ...string) (result Result) {
 	t.Helper()
 	output := strings.TrimSpace(runParakv(t, append(arguments, "--json")...))
 	checkNoError(t, json.Unmarshal([]byte(output[strings.LastIndex(output, "\n")+1:]), &result))
