@@ -15,14 +15,14 @@ import (
 
 // scenariosByFlag lists the scenarios to which each variant flag applies.
 var scenariosByFlag = map[string][]chaos.Scenario{
-	"failure":         {chaos.ScenarioCoordinatorCrash, chaos.ScenarioZoneOutage, chaos.ScenarioMajorityLoss},
+	"failure":         {chaos.ScenarioCoordinatorCrash, chaos.ScenarioZoneOutage, chaos.ScenarioMajorityLoss, chaos.ScenarioProduction},
 	"stranded":        {chaos.ScenarioCoordinatorCrash},
 	"readers":         {chaos.ScenarioCoordinatorCrash},
 	"lost-group":      {chaos.ScenarioMajorityLoss},
 	"clock-offsets":   {chaos.ScenarioClockSkew, chaos.ScenarioRandom},
 	"slow-resource":   {chaos.ScenarioSlowNode},
 	"stall-time":      {chaos.ScenarioSlowNode},
-	"next-executable": {chaos.ScenarioUpgrade},
+	"next-executable": {chaos.ScenarioUpgrade, chaos.ScenarioProduction},
 	"run-time":        {chaos.ScenarioSlowNode},
 }
 
@@ -47,6 +47,12 @@ func newChaosCommand() *cobra.Command {
 	parentDirectory := addParentDirectoryFlag(flags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if config.Scenario == chaos.ScenarioProduction && !flags.Changed("rate") {
+			config.Rate = chaos.ProductionRate
+		}
+		if config.Scenario == chaos.ScenarioProduction && !flags.Changed("duration") {
+			config.Duration = chaos.ProductionDuration
+		}
 		if err := config.Validate(); err != nil {
 			return err
 		}

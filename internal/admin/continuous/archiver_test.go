@@ -144,6 +144,7 @@ func TestFullS3StoreAndWrongCredentialsAreNamed(t *testing.T) {
 	server, source := s3test.StartServer(t), startCluster(t, time.Hour)
 	config := server.GetConfig()
 	archive := source.startArchive(s3test.OpenStore(t, "ledger", config), ArchiveOptions{})
+	archive.waitUntilRestorable(0)
 	at := archive.waitUntilRestorable(source.commitRandomChanges(30))
 	server.SetFault(func(response http.ResponseWriter, request *http.Request, backend http.Handler) {
 		if request.Method == http.MethodPut {

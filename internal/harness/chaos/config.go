@@ -33,6 +33,7 @@ const (
 	ScenarioRebalance        Scenario = "rebalance"
 	ScenarioSlowNode         Scenario = "slow-node"
 	ScenarioUpgrade          Scenario = "upgrade"
+	ScenarioProduction       Scenario = "production"
 )
 
 var scenarios = map[Scenario]func(*run, context.Context) error{
@@ -50,6 +51,7 @@ var scenarios = map[Scenario]func(*run, context.Context) error{
 	ScenarioRebalance:        (*run).runRebalance,
 	ScenarioSlowNode:         (*run).runSlowNode,
 	ScenarioUpgrade:          (*run).runUpgrade,
+	ScenarioProduction:       (*run).runProduction,
 }
 
 // ListScenarios returns the scenarios in alphabetical order.
@@ -100,7 +102,7 @@ type Config struct {
 	// OwnsProcess lets Run lower GOMAXPROCS and enlarge the heap during the scenario.
 	OwnsProcess bool
 
-	// Failure applies to coordinator-crash, zone-outage and majority-loss.
+	// Failure applies to coordinator-crash, zone-outage, majority-loss and production.
 	Failure Failure
 	// StrandedCount and ReaderCount apply to coordinator-crash.
 	StrandedCount, ReaderCount int
@@ -111,7 +113,7 @@ type Config struct {
 	// SlowResource, StallTime and RunTime apply to slow-node.
 	SlowResource       Resource
 	StallTime, RunTime time.Duration
-	// NextExecutable applies to upgrade.
+	// NextExecutable applies to upgrade and production.
 	NextExecutable string
 
 	// ReportStage, if set, is called at the start of each stage.
@@ -150,7 +152,7 @@ func (c *Config) Validate() error {
 		workload.CheckBounds("stall-time", c.StallTime, 30*time.Millisecond, time.Second),
 		workload.CheckBounds("run-time", c.RunTime, time.Millisecond, time.Second),
 	}
-	if c.Scenario == ScenarioUpgrade {
+	if c.Scenario == ScenarioUpgrade || c.NextExecutable != "" {
 		if _, err := exec.LookPath(c.NextExecutable); err != nil {
 			failures = append(failures, fmt.Errorf("next-executable=%q must be the binary of the next release: %w", c.NextExecutable, err))
 		}
@@ -171,13 +173,19 @@ func checkStrandingCounts(strandedCount, readerCount int) error {
 // AdjustOptions returns the options of a cluster on which the scenario can run.
 func (c *Config) AdjustOptions(options localcluster.Options) localcluster.Options {
 	options.EnableFaultInjection = true
+	// The standby of production has no cores of its own.
+	options.ShareCores = options.ShareCores || c.Scenario == ScenarioProduction
 	options.OutcomeRetention = c.getOutcomeRetention()
 	return options
 }
 
 func (c *Config) getOutcomeRetention() time.Duration {
-	if c.Scenario == ScenarioLateQuery {
+	switch c.Scenario {
+	case ScenarioLateQuery:
 		return lateQueryRetention
+	case ScenarioProduction:
+		return c.getProductionRetention()
+	default:
+		return 24 * time.Hour
 	}
-	return 24 * time.Hour
 }

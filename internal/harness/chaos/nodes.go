@@ -82,6 +82,13 @@ func (r *run) sampleNodes(ctx context.Context) (nodeTotals, error) {
 	if err != nil {
 		return nodeTotals{}, err
 	}
+	if r.followsLayout {
+		description, err := r.cluster.Describe(ctx)
+		if err != nil {
+			return nodeTotals{}, err
+		}
+		r.report.RangeCount = int(description.RangeCount)
+	}
 	totals := nodeTotals{statuses: statuses}
 	for index, status := range statuses {
 		report := status.Report

@@ -42,6 +42,7 @@ type Report struct {
 	*RebalanceMetrics
 	*UpgradeMetrics
 	*SlowNodeMetrics
+	*ProductionMetrics
 
 	CheckedTransactionCount int     `json:"checked_transaction_count"`
 	FeedTransactionCount    int     `json:"feed_transaction_count"`

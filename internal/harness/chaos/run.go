@@ -35,6 +35,8 @@ type run struct {
 	// faultyNodes also has the nodes that are paused, partitioned or delayed.
 	faultyNodes    []localcluster.Node
 	excusedPeriods []interval
+	// followsLayout makes each sample of the nodes update the range count, because ranges split and merge.
+	followsLayout bool
 }
 
 // Run runs a scenario on a new cluster with the options of Config.AdjustOptions,

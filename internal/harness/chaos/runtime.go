@@ -17,8 +17,8 @@ const (
 // tuneRuntime precedes a scenario. The returned function restores the runtime's settings for the check of the history.
 func (r *run) tuneRuntime() (restore func()) {
 	previousPercent := debug.SetGCPercent(scenarioGCPercent)
-	// The overload scenario has a generator of its own, whose rate is not Config.Rate.
-	if !r.config.OwnsProcess || r.config.Scenario == ScenarioOverload {
+	// These scenarios run the generator of the benchmark.
+	if !r.config.OwnsProcess || r.config.Scenario == ScenarioOverload || r.config.Scenario == ScenarioProduction {
 		return func() { debug.SetGCPercent(previousPercent) }
 	}
 	ballast := make([]byte, int(min(r.config.Rate*ballastBytesPerRate, maxBallastBytes)))

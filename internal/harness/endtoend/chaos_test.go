@@ -39,7 +39,7 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 		{chaos.ScenarioOverload, "--nodes=3 --duration=1s --tls", "peak_per_second"},
 	}
 	untested := slices.DeleteFunc(chaos.ListScenarios(), func(scenario chaos.Scenario) bool {
-		return scenario == chaos.ScenarioRebalance || scenario == chaos.ScenarioUpgrade
+		return scenario == chaos.ScenarioRebalance || scenario == chaos.ScenarioUpgrade || scenario == chaos.ScenarioProduction
 	})
 	for _, c := range cases {
 		untested = slices.DeleteFunc(untested, func(scenario chaos.Scenario) bool { return scenario == c.scenario })
@@ -56,6 +56,11 @@ func TestChaosScenariosKeepTheGuarantees(t *testing.T) {
 func TestRebalanceScenarioKeepsTheGuarantees(t *testing.T) {
 	t.Parallel()
 	runChaosScenario(t, chaos.ScenarioRebalance, "--nodes=3", "split_count handover_crash_count copy_crash_count joined_node_count decommissioned_node_count")
+}
+
+func TestProductionScenarioKeepsTheGuarantees(t *testing.T) {
+	runChaosScenario(t, chaos.ScenarioProduction, "--nodes=3 --duration=15s --next-executable="+buildNextRelease(t),
+		"ledger_committed_count expired_row_count snapshot_installed_count finalized_version snapshot_count restored_row_count second_half_memory_bytes")
 }
 
 func runChaosScenario(t *testing.T, scenario chaos.Scenario, flags, positiveFields string) {
