@@ -36,11 +36,13 @@ If they have none yet, it waits for 'parakv init'.`,
 			ignoreHangups(command.Context(), config.Logger)
 			config.MaySelectCores = !sharesCores
 			runtime.GOMAXPROCS(runtimeconfig.GetUsableCoreCount())
+			memoryBytes := cmp.Or(config.MemoryBytes, runtimeconfig.ReadMemoryLimit())
+			go runtimeconfig.ReserveHugeHeap(memoryBytes).Run(command.Context())
 			running, err := server.Listen(config)
 			if err != nil {
 				return err
 			}
-			go runtimeconfig.SizeHeap(command.Context(), cmp.Or(config.MemoryBytes, runtimeconfig.ReadMemoryLimit()))
+			go runtimeconfig.SizeHeap(command.Context(), memoryBytes)
 			return running.Run(command.Context())
 		},
 	}
