@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// fullCallsPerSecond is about 4,600 transfers, which take half of an event loop. A count,
+	// fullCallsPerSecond is about 6,900 transfers, which take half of an event loop. A count,
 	// unlike a busy time, does not rise with the frames that further coordinators cause.
-	fullCallsPerSecond = 36_000
+	fullCallsPerSecond = 54_000
 	// fullBacklogCount requests take about 100 ms to drain. A node sends few calls during a failover,
 	// so without this limit its whole backlog would collect on the few coordinators.
 	fullBacklogCount = 1000
