@@ -81,6 +81,7 @@ A profile of `delete-span` had 12% in the version cache, where each flushed dele
 
 In runs 2 and 3 with expiry, no handover ended in those 15 s, and the load had apparently not been spread. **The cause is not known.** On six overloaded nodes and two cores, the scatter finished within 36 s
 with and without expiry, but later with it. One suspect is that a sweep does not yield to an overloaded leaseholder. Another is that every copy of a replica also sends and checks a list of all keys once its source has collected a deletion.
+[Both were wrong](overloaded-range-does-not-spread.md).
 
 ## Checks
 

@@ -68,7 +68,15 @@ func TestSplitSpanTilesTheSpanWithOnePartPerRange(t *testing.T) {
 		if random.IntN(4) == 0 {
 			span.End = nil
 		}
-		var expected, actual []kv.Span
+		var expected, actual, byGroup []kv.Span
+		for _, group := range d.Groups {
+			for _, part := range d.ListGroupParts(group.ID, span) {
+				if byGroup = append(byGroup, part); group.ID != d.FindGroup(part.Start) {
+					t.Fatalf("part=%q is listed for group=%d, expected %d", part, group.ID, d.FindGroup(part.Start))
+				}
+			}
+		}
+		slices.SortFunc(byGroup, func(left, right kv.Span) int { return bytes.Compare(left.Start, right.Start) })
 		for index := range d.Ranges {
 			if part := d.GetRangeSpan(index).Intersect(span); !part.IsEmpty() {
 				expected = append(expected, part)
@@ -79,8 +87,8 @@ func TestSplitSpanTilesTheSpanWithOnePartPerRange(t *testing.T) {
 				t.Fatalf("part=%q has group=%d, expected %d", part, group, d.FindGroup(part.Start))
 			}
 		}
-		if !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("span=%q: parts=%q, expected %q", span, actual, expected)
+		if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(byGroup, expected) {
+			t.Fatalf("span=%q: parts=%q and group_parts=%q, expected %q", span, actual, byGroup, expected)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // formatVersion 1 lacks Maintenance.HistoryStart, 2 lacks Abandonments, 3 lacks Commands, and 4 lacks
 // ActiveVersion, ExpiryRules, Settings.ChangeRetention and Settings.MaxBlockingTime. 5 lacks
 // Maintenance.RestoredThrough. All are still decoded.
-// 5 also lacks Range.Origin, so all its boundaries are fixed.
+// 5 also lacks Handover.IsUrgent and Range.Origin, so all its boundaries are fixed.
 const formatVersion = 6
 
 // quarantinedFlag is Node.IsQuarantined in the encoding of Node.State.
@@ -46,7 +46,7 @@ func (d *Directory) codeFields(c *codec.Codec) {
 	c.CodeRehearsalField()
 	d.Settings.code(c, version)
 	codec.Uint(c, &d.LastRangeID)
-	codec.Slice(c, &d.Handovers, (*Handover).Code)
+	codec.Slice(c, &d.Handovers, func(h *Handover, c *codec.Codec) { h.code(c, version) })
 	d.Maintenance.code(c, version)
 	if version >= 3 {
 		codec.Slice(c, &d.Abandonments, (*Abandonment).Code)

@@ -14,14 +14,21 @@ type Handover struct {
 	Source, Target kv.GroupID
 	// Spans are sorted and disjoint, and consist of whole ranges.
 	Spans []kv.Span
+	// IsUrgent is set if the handover relieves an overloaded node. It then also runs beside a slow replica.
+	IsUrgent bool
 }
 
 // Code implements codec.Value.
-func (h *Handover) Code(c *codec.Codec) {
+func (h *Handover) Code(c *codec.Codec) { h.code(c, formatVersion) }
+
+func (h *Handover) code(c *codec.Codec, version uint8) {
 	codec.Uint(c, &h.ID)
 	codec.Uint(c, &h.Source)
 	codec.Uint(c, &h.Target)
 	codec.Slice(c, &h.Spans, (*kv.Span).Code)
+	if version >= 6 {
+		c.Bool(&h.IsUrgent)
+	}
 }
 
 // GetGenerationSum returns a number that changes exactly when a key changes its group.

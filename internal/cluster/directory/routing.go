@@ -160,6 +160,17 @@ func (d *Directory) GetGroupSpans(group kv.GroupID) []kv.Span {
 	return spans
 }
 
+// ListGroupParts returns the part of span in each of a group's ranges, in key order. It visits no other range.
+func (d *Directory) ListGroupParts(group kv.GroupID, span kv.Span) (parts []kv.Span) {
+	first, end := d.FindRangeIndexes(span)
+	indexes := d.rangeIndexes[group]
+	position, _ := slices.BinarySearch(indexes, int32(first))
+	for ; position < len(indexes) && int(indexes[position]) < end; position++ {
+		parts = append(parts, d.GetRangeSpan(int(indexes[position])).Intersect(span))
+	}
+	return parts
+}
+
 // IterateRangeIndexes yields the indexes in Ranges of a group's ranges, in key order.
 func (d *Directory) IterateRangeIndexes(group kv.GroupID) iter.Seq[int] {
 	return func(yield func(int) bool) {

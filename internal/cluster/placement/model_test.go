@@ -40,6 +40,8 @@ type model struct {
 	incarnations       map[kv.NodeID]uint32
 	// slowNode delays each handover of its groups until it is withdrawn. laggingNode is never a healthy voter.
 	slowNode, laggingNode kv.NodeID
+	// unreportedGroup has no leaseholder, unless it is zero.
+	unreportedGroup kv.GroupID
 	// storagePressures has the nodes that report one.
 	storagePressures map[kv.NodeID]wire.StoragePressure
 	// faultProbability is that of a cancelled handover, a lost update and a new planner.
@@ -140,7 +142,7 @@ func (m *model) takeLoadReport() *LoadReport {
 	for _, group := range d.Groups {
 		voters := m.voters[group.ID]
 		healthy := slices.DeleteFunc(slices.Clone(voters), func(id kv.ReplicaID) bool { return reports[id.Node()] == nil || id.Node() == m.laggingNode })
-		if len(healthy) >= 2 {
+		if len(healthy) >= 2 && (group.ID == 0 || group.ID != m.unreportedGroup) {
 			report := reports[healthy[0].Node()]
 			report.Groups = append(report.Groups, wire.GroupReport{Group: group.ID, Voters: voters, HealthyVoters: healthy})
 		}

@@ -87,12 +87,16 @@ func (p *Planner) Plan(s *LoadReport, lostNodes []kv.NodeID, now time.Duration) 
 		r.moveReplicas()
 		if !d.Settings.IsBalancingPaused && r.err == nil {
 			clusterWeights := r.computeWeights()
+			isLoadUneven := r.isUneven(clusterWeights, dimensionLoad)
 			r.observeColdRanges(clusterWeights)
 			if r.scatterRanges() {
 				r.overloadedSince, r.coldRuns = 0, nil
 			} else {
 				r.gatherColdRuns()
 				r.balanceRanges(clusterWeights)
+			}
+			if isLoadUneven || r.scatter != nil {
+				r.markNewHandoversUrgent()
 			}
 			// These shift the range indexes, so they are last.
 			r.mergeColdRuns()
@@ -154,6 +158,13 @@ func (r *round) getFinalSite(id kv.GroupID) site {
 // isIdle reports whether a move or a handover of the group may start.
 func (r *round) isIdle(id kv.GroupID) bool {
 	return r.isStable(&r.next.Groups[id]) && r.next.FindHandover(id) == nil
+}
+
+func (r *round) markNewHandoversUrgent() {
+	// RequestHandover has copied the list if it has a new element.
+	for index := len(r.Directory.Handovers); index < len(r.next.Handovers); index++ {
+		r.next.Handovers[index].IsUrgent = true
+	}
 }
 
 // recordEdit takes the result of an edit of next.

@@ -217,7 +217,7 @@ func (r *round) gatherColdRuns() {
 		}
 	}
 	for _, id := range groups {
-		if r.isSettled(id) {
+		if r.isSettled(id) && r.isIdle(id) {
 			r.forwardColdRanges(id, misplaced[id], senders)
 		}
 	}
@@ -238,7 +238,7 @@ func (r *round) forwardColdRanges(source kv.GroupID, ranges []misplacedRange, se
 		} else if !isLocal && (len(senders[pair]) > 1 || !r.mayAddTemporaryGroup()) {
 			continue
 		}
-		if (isLocal || r.getSite(receiver).nodes == pair[0]) && !r.isSettled(receiver) {
+		if (isLocal || r.getSite(receiver).nodes == pair[0]) && (!r.isSettled(receiver) || !r.isIdle(receiver)) {
 			continue
 		}
 		var indexes []int

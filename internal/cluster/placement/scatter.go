@@ -3,6 +3,7 @@ package placement
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -31,11 +32,13 @@ type scatter struct {
 	parts []rangePart
 	// groupLoads has the keys per second of each group without the parts.
 	groupLoads map[kv.GroupID]float64
+	// totalLoad is the keys per second of the cluster.
+	totalLoad  float64
 	deadline   time.Duration
 	hasTargets bool
 }
 
-// rangePart is a span that a scatter moves to target.
+// rangePart is a span that a scatter moves to target, which is zero until assignParts has run.
 type rangePart struct {
 	span   kv.Span
 	load   float64
@@ -45,6 +48,7 @@ type rangePart struct {
 // scatterRanges starts or continues a scatter. It reports whether one is due or under way.
 func (r *round) scatterRanges() bool {
 	if r.scatter != nil && r.now < r.scatter.deadline && r.continueScatter() {
+		r.extendScatter()
 		return true
 	}
 	planned := r.planScatter()
@@ -63,7 +67,7 @@ func (r *round) scatterRanges() bool {
 func (s *scatter) listSplitKeys() (keys [][]byte) {
 	if s != nil && !s.hasTargets {
 		for _, part := range s.parts {
-			if len(part.span.Start) > 0 {
+			if part.target == 0 && len(part.span.Start) > 0 {
 				keys = append(keys, part.span.Start)
 			}
 		}
@@ -88,8 +92,26 @@ func (r *round) planScatter() *scatter {
 		leaseholderCount = r.countTriples()
 	}
 	overload := (1 + tolerances[dimensionLoad]) * totalLoad / float64(leaseholderCount)
-	groupCount := directory.DefaultGroupsPerNode * len(r.Planner.members)
-	isDue := false
+	planned.totalLoad = totalLoad
+	if !slices.ContainsFunc(r.addHotRanges(planned), func(id kv.GroupID) bool { return nodeLoads[r.getFinalSite(id).leaseholder] > overload }) {
+		return nil
+	}
+	return planned
+}
+
+// extendScatter adds the hot ranges that the statistics at its start lacked. An overloaded
+// group is likely to be missing, because its lease moves or its node responds late.
+func (r *round) extendScatter() {
+	s := r.scatter
+	s.totalLoad = max(s.totalLoad, r.estimateTotalWeight()[dimensionLoad])
+	if len(r.addHotRanges(s)) > 0 {
+		s.hasTargets, s.deadline = false, r.now+scatterTimeout
+	}
+}
+
+// addHotRanges divides the ranges with over half of a node's share of the load that s lacks, and returns their groups.
+func (r *round) addHotRanges(s *scatter) (groups []kv.GroupID) {
+	groupCount, totalLoad, addedCount := directory.DefaultGroupsPerNode*len(r.Planner.members), s.totalLoad, 0
 	for _, id := range r.listRetainedGroups() {
 		// A saturated group often has a follower that lags, so this is weaker than isIdle.
 		if current := r.getSite(id); r.groups[id] == nil || r.next.FindHandover(id) != nil || !r.areAvailable(current.nodes) {
@@ -102,18 +124,17 @@ func (r *round) planScatter() *scatter {
 			}
 			// Each group gets as many parts, and none is hot enough for another scatter.
 			partCount := min(groupCount*int(math.Ceil(2*load/totalLoad)), int(load/minSplitLoad))
-			if parts := r.divideRange(&statistics, partCount); len(parts) > 1 {
-				planned.parts = append(planned.parts, parts...)
-				planned.groupLoads[id] -= load
-				isDue = isDue || nodeLoads[r.getFinalSite(id).leaseholder] > overload
+			parts := r.divideRange(&statistics, partCount)
+			// At the limit of ranges, a hot one stays whole.
+			if len(parts) < 2 || len(r.Directory.Ranges)+addedCount+len(parts) > directory.MaxRangeCount ||
+				slices.ContainsFunc(s.parts, func(part rangePart) bool { return part.span.Contains(parts[0].span.Start) }) {
+				continue
 			}
+			s.parts, s.groupLoads[id] = append(s.parts, parts...), max(s.groupLoads[id]-load, 0)
+			groups, addedCount = append(groups, id), addedCount+len(parts)
 		}
 	}
-	// At the limit of ranges, the hot ones stay whole.
-	if !isDue || len(r.Directory.Ranges)+len(planned.parts) > directory.MaxRangeCount {
-		return nil
-	}
-	return planned
+	return groups
 }
 
 // divideRange returns up to partCount parts of about equal load.
@@ -141,19 +162,19 @@ func (r *round) divideRange(statistics *wire.RangeStatistics, partCount int) []r
 	return parts
 }
 
-// continueScatter returns false once every part has arrived, or if the directory lacks the split.
+// continueScatter returns false once every part has arrived.
 func (r *round) continueScatter() bool {
 	s, d := r.scatter, r.Directory
 	if slices.ContainsFunc(s.parts, func(part rangePart) bool {
 		return d.FindBoundary(part.span.Start) == nil
 	}) {
-		return false
+		return !s.hasTargets // A competing change has replaced the split, so splitRanges repeats it.
 	}
 	// This follows the split by a round, in which a cluster with few ranges gains groups.
 	if !s.hasTargets && !r.assignParts() {
 		return false
 	}
-	misplaced := map[kv.GroupID][]misplacedRange{}
+	misplaced, misplacedLoads := map[kv.GroupID][]misplacedRange{}, map[kv.GroupID]float64{}
 	for _, part := range s.parts {
 		if int(part.target) >= len(r.next.Groups) || r.next.Groups[part.target].IsRemoved() || r.merges[part.target] != nil {
 			return false
@@ -161,10 +182,14 @@ func (r *round) continueScatter() bool {
 		for index := d.FindRangeIndex(part.span.Start); index < len(d.Ranges) && part.span.Contains(d.Ranges[index].Start); index++ {
 			if group := d.Ranges[index].Group; group != part.target {
 				misplaced[group] = append(misplaced[group], misplacedRange{index, part.target})
+				misplacedLoads[group] += part.load
 			}
 		}
 	}
-	for _, id := range r.listRetainedGroups() {
+	// A group is in one handover at a time, so the hottest sends before it becomes the target of another.
+	groups := r.listRetainedGroups()
+	slices.SortStableFunc(groups, func(left, right kv.GroupID) int { return cmp.Compare(misplacedLoads[right], misplacedLoads[left]) })
+	for _, id := range groups {
 		if len(misplaced[id]) > 0 && r.isSettled(id) {
 			r.forwardRanges(id, misplaced)
 		}
@@ -172,10 +197,14 @@ func (r *round) continueScatter() bool {
 	return len(misplaced) > 0
 }
 
-// assignParts gives each part, the heaviest first, to the lightest group of the lightest
+// assignParts gives each part without a target, the heaviest first, to the lightest group of the lightest
 // leaseholder. It returns false if no group is available.
 func (r *round) assignParts() bool {
 	s := r.scatter
+	groupLoads := maps.Clone(s.groupLoads)
+	for _, part := range s.parts {
+		groupLoads[part.target] += part.load
+	}
 	var nodes []kv.NodeID
 	nodeGroups, nodeLoads := map[kv.NodeID][]kv.GroupID{}, map[kv.NodeID]float64{}
 	for _, id := range r.listRetainedGroups() {
@@ -187,7 +216,7 @@ func (r *round) assignParts() bool {
 			nodes = append(nodes, final.leaseholder)
 		}
 		nodeGroups[final.leaseholder] = append(nodeGroups[final.leaseholder], id)
-		nodeLoads[final.leaseholder] += s.groupLoads[id]
+		nodeLoads[final.leaseholder] += groupLoads[id]
 	}
 	if len(nodes) == 0 {
 		return false
@@ -196,10 +225,13 @@ func (r *round) assignParts() bool {
 	slices.SortStableFunc(s.parts, func(left, right rangePart) int { return cmp.Compare(right.load, left.load) })
 	for index := range s.parts {
 		part := &s.parts[index]
+		if part.target != 0 {
+			continue
+		}
 		node := slices.MinFunc(nodes, func(left, right kv.NodeID) int { return cmp.Compare(getLevel(left), getLevel(right)) })
-		part.target = slices.MinFunc(nodeGroups[node], func(left, right kv.GroupID) int { return cmp.Compare(s.groupLoads[left], s.groupLoads[right]) })
+		part.target = slices.MinFunc(nodeGroups[node], func(left, right kv.GroupID) int { return cmp.Compare(groupLoads[left], groupLoads[right]) })
 		nodeLoads[node] += part.load
-		s.groupLoads[part.target] += part.load
+		groupLoads[part.target] += part.load
 	}
 	s.hasTargets = true
 	return true
@@ -222,9 +254,11 @@ type misplacedRange struct {
 	target kv.GroupID
 }
 
-// isSettled reports whether the group is idle and stays on its nodes.
+// isSettled reports whether the group can start a handover, and stays on its nodes. A saturated group often has a
+// follower that lags in a report, so this is weaker than isIdle. Its leader waits for a moment at which none does.
 func (r *round) isSettled(id kv.GroupID) bool {
-	return r.isIdle(id) && r.getFinalSite(id).nodes == r.getSite(id).nodes
+	nodes := r.getSite(id).nodes
+	return r.hasListedVoters(&r.next.Groups[id]) && r.next.FindHandover(id) == nil && r.areAvailable(nodes) && r.getFinalSite(id).nodes == nodes
 }
 
 // getBundle identifies the ranges that travel together to the nodes of target. A small cluster has a

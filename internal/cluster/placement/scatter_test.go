@@ -97,3 +97,43 @@ func TestInterruptedScatterEndsBalanced(t *testing.T) {
 		t.Errorf("group_count=%d, expected %d", layout.GroupCount, layout.DesiredGroupCount)
 	}
 }
+
+// The slow node delays the first scatter for its whole timeout.
+func TestScatterTakesUpAHotGroupThatItsStatisticsLacked(t *testing.T) {
+	t.Parallel()
+	m := newPrefixModel(t, 9, 128)
+	m.loadPrefixes(64)
+	m.unreportedGroup = m.directory.FindGroup(makeModelKey(0))
+	m.slowNode = m.directory.Groups[m.directory.FindGroup(makeModelKey(modelKeyCount/2))].Replicas[0].Node()
+	for m.planner.scatter == nil || !m.planner.scatter.hasTargets {
+		m.runRound(busyRoundInterval)
+	}
+	m.unreportedGroup = 0
+	m.runBusyRounds(2 * time.Second)
+	if first, end := m.directory.FindRangeIndexes(kv.Span{End: makeModelKey(64)}); end-first < 18 {
+		t.Fatalf("the hottest prefix has range_count=%d, expected at least one for each of 18 groups", end-first)
+	}
+	m.slowNode = 0
+	m.runBusyRounds(15 * time.Second)
+	m.requireEven("load", "abc", getLoad, 0.2)
+}
+
+func TestOnlyHandoversForLoadAreUrgentAndStartBesideALaggingFollower(t *testing.T) {
+	t.Parallel()
+	m := newPrefixModel(t, 9, 128)
+	requireFirstHandover := func(isUrgent bool) {
+		t.Helper()
+		for deadline := m.now + 10*time.Second; len(m.directory.Handovers) == 0 && m.now < deadline; {
+			m.runRound(busyRoundInterval)
+		}
+		if handovers := m.directory.Handovers; len(handovers) == 0 || handovers[0].IsUrgent != isUrgent {
+			t.Fatalf("handovers=%+v, expected one with is_urgent=%t", handovers, isUrgent)
+		}
+	}
+	m.addNodes("abc")
+	requireFirstHandover(false)
+	m.runUntilConverged()
+	m.laggingNode = m.directory.Groups[m.directory.FindGroup(makeModelKey(0))].Replicas[2].Node()
+	copy(m.keyLoads, slices.Repeat([]float64{10_000}, 64))
+	requireFirstHandover(true)
+}

@@ -14,6 +14,9 @@ import (
 // maxSimulatedGroupCount keeps the number of replicas, and so the run time, small.
 const maxSimulatedGroupCount = 10
 
+// rangeMergeTimeout exceeds the time for which a range must be cold, plus the interval between placement's searches.
+const rangeMergeTimeout = 28 * time.Second
+
 var errNoCandidate = errors.New("the directory has no candidate for the change")
 
 // layoutChangesByName holds the random edits of the directory. None of them
@@ -186,7 +189,11 @@ func (l *layoutChanger) requestHandover(d *directory.Directory, listRanges func(
 	if target == nil {
 		return errNoCandidate
 	}
-	return d.RequestHandover(source.ID, target.ID, listRanges(d, source.ID))
+	if err := d.RequestHandover(source.ID, target.ID, listRanges(d, source.ID)); err != nil {
+		return err
+	}
+	d.FindHandover(source.ID).IsUrgent = l.random.sampleChance(0.5)
+	return nil
 }
 
 func (l *layoutChanger) handOverRanges(d *directory.Directory) error {
@@ -235,4 +242,19 @@ func (l *layoutChanger) moveReplica(d *directory.Directory) error {
 	group.Replicas = slices.Clone(group.Replicas)
 	group.Replicas[position] = kv.MakeReplicaID(target.ID, d.Version)
 	return nil
+}
+
+// executeRangeMergeRound waits until placement starts to merge ranges, and then runs a round.
+func (r *run) executeRangeMergeRound() error {
+	if r.scenario.config.Settings.IsBalancingPaused || r.scenario.roundDuration > 10*time.Second || !r.changer.random.sampleChance(0.3) {
+		return nil
+	}
+	mergedCount := r.cluster.metrics.GetCount(metrics.RangeMerged)
+	err := r.cluster.RunUntil(rangeMergeTimeout, func() bool { return r.cluster.metrics.GetCount(metrics.RangeMerged) > mergedCount })
+	if errors.Is(err, ErrTimeout) {
+		return nil // No adjacent ranges are small enough.
+	} else if err != nil {
+		return err
+	}
+	return r.executeRound(dataLossNone)
 }

@@ -93,6 +93,9 @@ func (r *run) executePhases() error {
 			return fmt.Errorf("round=%d: %w", round, err)
 		}
 	}
+	if err := r.executeRangeMergeRound(); err != nil {
+		return fmt.Errorf("range merges: %w", err)
+	}
 	if r.scenario.diskFault != "" {
 		if err := r.executeDiskFaultRound(); err != nil {
 			return fmt.Errorf("disk_fault=%s: %w", r.scenario.diskFault, err)

@@ -172,8 +172,7 @@ func (s *sweep) startPass() {
 	s.previousPageCount, s.pageCount, s.deletedKeyCount = s.pageCount, 0, 0
 	s.startedAt, s.finishBy, s.nextPassAt = loop.Now, loop.Now+period*3/4, loop.Now+s.computePeriod()
 	if int(s.group) < len(loop.Directory.Groups) {
-		spans, _ := kv.MakeSpanSet([]kv.Span{kv.MakePrefixSpan([]byte(s.rule.Prefix))}).Partition(loop.Directory.GetGroupSpans(s.group))
-		s.pass.addSpans(spans)
+		s.pass.addSpans(loop.Directory.ListGroupParts(s.group, kv.MakePrefixSpan([]byte(s.rule.Prefix))))
 	}
 }
 

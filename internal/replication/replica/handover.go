@@ -253,9 +253,14 @@ func (r *Replica) IsConfinedTo(nodes []kv.NodeID) bool {
 		!slices.ContainsFunc(r.membership.listMembers(), func(id kv.ReplicaID) bool { return !slices.Contains(nodes, id.Node()) })
 }
 
-// AreFollowersHealthy implements leaseholder.Replica.
+// AreFollowersHealthy implements leaseholder.Replica. A slow follower would lengthen the freeze. An urgent
+// handover accepts that, because overload makes the nodes of a triple slow in turn until its ranges have left.
 func (r *Replica) AreFollowersHealthy() bool {
-	return !slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return !r.isHealthy(f) || r.context.Liveness.IsSlow(f.id.Node()) })
+	requested := r.context.Directory.FindHandover(r.group)
+	isUrgent := requested != nil && requested.IsUrgent
+	return !slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
+		return !r.isHealthy(f) || (!isUrgent && r.context.Liveness.IsSlow(f.id.Node()))
+	})
 }
 
 // replayFreezes applies each group's log through its committed Freezes, in the

@@ -300,3 +300,23 @@ func TestHandoverWaitsForTheConfirmationsOfBusyNodes(t *testing.T) {
 	requireEqual(s, "group of bob", s.awaitHandover(bob), s.findGroup(carol))
 	s.requireEventCount("handover_cancelled", 0)
 }
+
+// Overload makes the nodes of a triple slow in turn, so one of them is always marked.
+func TestOnlyAnUrgentHandoverRunsBesideASlowFollower(t *testing.T) {
+	s := startSlowScript(t)
+	_, follower, _ := s.getInitialMembers(bob)
+	makeProcessFault(45*time.Millisecond, 5*time.Millisecond)(s, follower)
+	s.awaitEvent("slowness_detected")
+	s.runFor(time.Second)
+	for _, isUrgent := range []bool{false, true} {
+		s.editDirectory(func(next *directory.Directory) error {
+			err := next.RequestHandover(s.findGroup(bob), s.findGroup(carol), []int{next.FindRangeIndex([]byte(bob))})
+			next.Handovers[0].IsUrgent = isUrgent
+			return err
+		})
+		requireEqual(s.script, "has_moved", s.awaitHandover(bob) == s.findGroup(carol), isUrgent)
+		s.awaitDirectory(s.cluster.Hosts[0])
+	}
+	s.requireEventCount("slowness_ended", 0)
+	s.requireBalances(100, 100)
+}
