@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Type-checks and lints the Node.js example. Its copy of buf also lints the API.
+# Type-checks and lints the TypeScript package. Its copy of buf also lints the API.
 set -euo pipefail
 
-cd examples/nodejs
+cd clients/typescript
 npm ci --ignore-scripts --no-audit --no-fund
 npm run build
 npm run lint

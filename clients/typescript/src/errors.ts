@@ -1,0 +1,85 @@
+import { type ServiceError, status } from "@grpc/grpc-js";
+import { Error as ErrorDetail, ErrorReason, ExceededLimit, FailedCondition } from "./generated/parakv/v1/key_value";
+import { StatusDetails } from "./generated/status";
+
+/** A definite failure: the request has not committed, and never will. */
+export class RequestError extends Error {
+  override name = this.constructor.name;
+  readonly reason: ErrorReason;
+  readonly key: Buffer;
+
+  constructor(readonly detail: ErrorDetail) {
+    super(detail.message);
+    this.reason = detail.reason;
+    this.key = detail.key;
+  }
+}
+
+/** Conflicts aborted every attempt within the timeout. */
+export class ConflictError extends RequestError {}
+
+/** The cluster was unreachable or overloaded until the timeout. */
+export class UnavailableError extends RequestError {}
+
+/** The requested timestamp is older than the retention. */
+export class HistoryExpiredError extends RequestError {}
+
+/** The condition or the bound of one operation did not hold. */
+export class ConditionFailedError extends RequestError {
+  readonly condition = this.detail.condition ?? FailedCondition.create();
+}
+
+/** The request exceeds a limit of the API. */
+export class LimitExceededError extends RequestError {
+  readonly limit = this.detail.limit ?? ExceededLimit.create();
+}
+
+/** The commit may have taken effect. Client.getOutcome(transactionId) resolves it. It is not a RequestError. */
+export class AmbiguousCommitError extends Error {
+  override name = "AmbiguousCommitError";
+
+  constructor(readonly transactionId: Buffer, cause: unknown) {
+    super(`the outcome of transactionId=${transactionId.toString("hex")} is unknown`, { cause });
+  }
+}
+
+/** gRPC libraries never generate these codes, so each proves that nothing was committed. */
+const reasonByDefiniteCode = new Map([
+  [status.ABORTED, ErrorReason.ERROR_REASON_UNAVAILABLE],
+  [status.FAILED_PRECONDITION, ErrorReason.ERROR_REASON_UNSPECIFIED],
+  [status.INVALID_ARGUMENT, ErrorReason.ERROR_REASON_INVALID_ARGUMENT],
+  [status.OUT_OF_RANGE, ErrorReason.ERROR_REASON_UNSPECIFIED],
+]);
+
+const classByReason = new Map<ErrorReason, typeof RequestError>([
+  [ErrorReason.ERROR_REASON_CONFLICT, ConflictError],
+  [ErrorReason.ERROR_REASON_UNAVAILABLE, UnavailableError],
+  [ErrorReason.ERROR_REASON_OVERLOADED, UnavailableError],
+  [ErrorReason.ERROR_REASON_HISTORY_EXPIRED, HistoryExpiredError],
+  [ErrorReason.ERROR_REASON_CONDITION_FAILED, ConditionFailedError],
+  [ErrorReason.ERROR_REASON_LIMIT_EXCEEDED, LimitExceededError],
+]);
+
+/** A call failed without proof of its outcome. Only a commit must distinguish this from UnavailableError. */
+export class TransportError extends UnavailableError {
+  override name = "UnavailableError";
+
+  constructor(message: string) {
+    super(ErrorDetail.create({ reason: ErrorReason.ERROR_REASON_UNAVAILABLE, message }));
+  }
+}
+
+/** Converts the status of a failed call. The code alone decides whether the failure is definite. */
+export function convertError(error: ServiceError): RequestError {
+  const reason = reasonByDefiniteCode.get(error.code);
+  if (reason === undefined) return new TransportError(error.message);
+  const [trailer] = error.metadata.get("grpc-status-details-bin");
+  const packed = trailer instanceof Buffer ? StatusDetails.decode(trailer).details.find((any) => any.typeUrl.endsWith("/parakv.v1.Error")) : undefined;
+  const detail = packed ? ErrorDetail.decode(packed.value) : ErrorDetail.create({ reason, message: error.details });
+  const errorClass = classByReason.get(detail.reason) ?? RequestError;
+  return new errorClass(detail);
+}
+
+export function isRetryable(error: RequestError): boolean {
+  return error instanceof ConflictError || error instanceof UnavailableError;
+}
