@@ -1,6 +1,7 @@
 package writebuffer
 
 import (
+	"cmp"
 	"math/bits"
 	"sort"
 
@@ -9,6 +10,9 @@ import (
 
 // entriesPerMergeStep bounds a copy of tied entries, which the runtime cannot preempt.
 const entriesPerMergeStep = 2 * rowsPerRun
+
+// Up to maxInsertionSortCount entries are sorted faster by insertion than by merges of a few entries each.
+const maxInsertionSortCount = 16
 
 // sortEntry refers to a row of an arena. Entries with different abbreviations
 // are ordered without reading their rows.
@@ -61,13 +65,42 @@ func (a *arena) sortEntries(entries []sortEntry) sortedRun {
 
 // mergeSort is mergeRuns for runs of one entry.
 func (a *arena) mergeSort(entries, output, scratch []sortEntry) sortedRun {
-	if len(entries) <= 1 {
-		return entries
+	if len(entries) <= maxInsertionSortCount {
+		return a.insertionSort(entries, output)
 	}
 	middle := len(entries) / 2
 	earlier := a.mergeSort(entries[:middle], scratch[:middle], output[:middle])
 	later := a.mergeSort(entries[middle:], scratch[middle:], output[middle:])
 	return a.mergeTwoRuns(earlier, later, output)
+}
+
+// insertionSort keeps the later of two entries with equal keys.
+func (a *arena) insertionSort(entries, output []sortEntry) sortedRun {
+	count := 0
+	for _, entry := range entries {
+		// order compares entry with the one before index.
+		index, order := count, -1
+		for ; index > 0; index-- {
+			previous := output[index-1]
+			order = cmp.Compare(entry.abbreviation, previous.abbreviation)
+			if order == 0 {
+				order = rowcodec.CompareKeys(a.getKey(entry), a.getKey(previous))
+			}
+			if order >= 0 {
+				break
+			}
+		}
+		if order == 0 {
+			output[index-1] = entry
+			continue
+		}
+		for moved := count; moved > index; moved-- {
+			output[moved] = output[moved-1]
+		}
+		output[index] = entry
+		count++
+	}
+	return output[:count]
 }
 
 func countEntries(runs []sortedRun) (count int) {
