@@ -126,24 +126,20 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 
 // Int codes a signed integer as a zigzag varint.
 func Int[T ~int64](c *Codec, field *T) {
-	if !c.decoding {
-		c.writeUvarint(uint64(*field<<1 ^ *field>>63))
-		return
+	if c.decoding {
+		*field = T(decodeZigzag(c.readUvarint()))
+	} else {
+		c.writeUvarint(encodeZigzag(int64(*field)))
 	}
-	value := c.readUvarint()
-	*field = T(value>>1) ^ -T(value&1)
 }
 
 // Bound codes a signed integer in few bytes if it is near zero or near either end of its range.
 func (c *Codec) Bound(field *int64) {
-	if !c.decoding {
-		// Flipping the sign bit moves both ends of the range next to zero.
-		offset := *field << 1 >> 1
-		c.writeUvarint(uint64(offset<<1^offset>>63)<<1 | uint64(offset^*field)>>63)
-		return
+	if c.decoding {
+		*field = decodeBound(c.readUvarint())
+	} else {
+		c.writeUvarint(encodeBound(*field))
 	}
-	value := c.readUvarint()
-	*field = int64(value>>2) ^ -int64(value>>1&1) ^ int64(value<<63)
 }
 
 // Below codes an integer in few bytes if it is slightly below reference. Any other takes up to 10.

@@ -73,3 +73,15 @@ func spreadSeptets(value uint64) uint64 {
 	value = value&0x00003fff00003fff | value<<2&0x3fff00003fff0000
 	return value&0x007f007f007f007f | value<<1&0x7f007f007f007f00
 }
+
+func encodeZigzag(value int64) uint64 { return uint64(value<<1 ^ value>>63) }
+
+func decodeZigzag(encoded uint64) int64 { return int64(encoded>>1) ^ -int64(encoded&1) }
+
+func encodeBound(value int64) uint64 {
+	// Flipping the sign bit moves both ends of the range next to zero.
+	offset := value << 1 >> 1
+	return encodeZigzag(offset)<<1 | uint64(offset^value)>>63
+}
+
+func decodeBound(encoded uint64) int64 { return decodeZigzag(encoded>>1) ^ int64(encoded<<63) }

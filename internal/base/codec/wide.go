@@ -13,29 +13,25 @@ const MaxWideBytes = len(widePrefix) + 16
 
 // WideInt is Int for 128 bits.
 func (c *Codec) WideInt(field *int128.Int) {
-	narrow, fits := field.ToInt64()
-	if c.isBeyond64Bits(fits) {
+	switch narrow, fits := field.ToInt64(); {
+	case c.isBeyond64Bits(fits):
 		c.codeBeyond64Bits(field)
-		return
+	case c.decoding:
+		*field = int128.FromInt64(decodeZigzag(c.readUvarint()))
+	default:
+		c.writeUvarint(encodeZigzag(narrow))
 	}
-	Int(c, &narrow)
-	c.storeNarrow(field, narrow)
 }
 
 // WideBound is Bound for 128 bits.
 func (c *Codec) WideBound(field *int128.Int) {
-	narrow, fits := field.ToInt64()
-	if c.isBeyond64Bits(fits) {
+	switch narrow, fits := field.ToInt64(); {
+	case c.isBeyond64Bits(fits):
 		c.codeBeyond64Bits(field)
-		return
-	}
-	c.Bound(&narrow)
-	c.storeNarrow(field, narrow)
-}
-
-func (c *Codec) storeNarrow(field *int128.Int, narrow int64) {
-	if c.decoding {
-		*field = int128.FromInt64(narrow)
+	case c.decoding:
+		*field = int128.FromInt64(decodeBound(c.readUvarint()))
+	default:
+		c.writeUvarint(encodeBound(narrow))
 	}
 }
 
