@@ -98,7 +98,7 @@ type connection struct {
 func (c *connection) run(pool *pool) error {
 	var group sync.WaitGroup
 	group.Go(c.sendFrames)
-	group.Go(func() { c.cancel(c.receiveFrames()) })
+	group.Go(func() { c.cancel(c.receiveFrames(pool)) })
 	c.cancel(c.monitorSilence(pool))
 	failure := fmt.Errorf("lost contact with address=%s: %w", c.node.address, context.Cause(c.ctx))
 	c.failCalls(failure)
@@ -200,7 +200,7 @@ func (c *connection) waitForCall(ctx context.Context, call *call) (*parakvv1.Res
 	}
 }
 
-func (c *connection) receiveFrames() error {
+func (c *connection) receiveFrames(pool *pool) error {
 	var frame parakvv1.ResponseFrame
 	var calls []*call
 	var protocolErr error
@@ -214,6 +214,7 @@ func (c *connection) receiveFrames() error {
 		}
 		c.receivedFrameCount.Add(1)
 		c.observeNodeState(&frame)
+		pool.failedNodes.observeFrame(frame.FailedNodeIds)
 		c.nonceHint.observeFrame(&frame)
 		c.callLimit.observeResponses(frame.Responses, c.activeCallCount.Load())
 		c.backlogLimit.observeResponses(time.Since(monotonicOrigin), frame.Responses)

@@ -34,6 +34,8 @@ type fakeCluster struct {
 	id                  uint64
 	nodes               []*fakeNode
 	clusterMicroseconds atomic.Uint64
+	// failedNodeID, if not zero, is listed in every frame.
+	failedNodeID atomic.Uint32
 
 	mutex    channelMutex
 	handle   fakeHandler
@@ -200,6 +202,9 @@ func (n *fakeNode) serveFrame(ctx context.Context, stream parakvv1.KeyValue_Mult
 	time.Sleep(time.Duration(n.delayNanoseconds.Load()))
 	reply := &parakvv1.ResponseFrame{ClusterTime: n.cluster.readClusterTime(), NodeIsSlow: n.isSlow.Load(), CoordinatorLoadPercent: n.loadPercent.Load()}
 	reply.ClusterId, reply.NodeId, reply.Incarnation, reply.NodeIsDraining = n.cluster.id, n.address.NodeId, n.incarnation.Load(), n.isDraining.Load()
+	if nodeID := n.cluster.failedNodeID.Load(); nodeID != 0 {
+		reply.FailedNodeIds = []uint32{nodeID}
+	}
 	for _, request := range frame.Requests {
 		if response := n.cluster.respondToRequest(receivedRequest{request, n}); response != nil {
 			response.RequestId = request.RequestId

@@ -22,7 +22,8 @@ type pool struct {
 	// lateResponseAt is when a node last took most of Config.SilenceTimeout, or more, for a ping or a handshake.
 	lateResponseAt atomic.Pointer[time.Time]
 
-	zoneReturn zoneReturn
+	zoneReturn  zoneReturn
+	failedNodes failedNodeList
 
 	mutex sync.Mutex
 	nodes map[string]*node

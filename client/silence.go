@@ -136,6 +136,9 @@ func (c *connection) monitorSilence(pool *pool) error {
 		sample.isClusterStalled = sample.hasActiveCalls && c.suspected.Load() && pool.probeOtherNodes(c.node)
 		wasLate := detector.pingSent && detector.quietTickCount+detector.stallTickCount >= lateTickCount
 		result := detector.observeTick(sample)
+		if detector.quietTickCount+detector.stallTickCount >= minFailedTickCount && pool.failedNodes.containsNode(c.identity.GetNodeId(), silenceTimeout/4) {
+			return fmt.Errorf("node_id=%d is silent, and its peers report that it has failed", c.identity.NodeId)
+		}
 		if wasLate && !detector.pingSent {
 			pool.recordLateResponse()
 		}

@@ -98,6 +98,9 @@ func (c *controlLoop) handle(envelope *wire.Envelope) {
 		c.node.liveness.ObserveRoundTrip(envelope.From, body, c.context.Now)
 	case *wire.LagReport:
 		c.node.liveness.HandleLagReport(envelope.From, body, c.context.Now)
+	case *wire.SilenceReport:
+		c.node.liveness.HandleSilenceReport(envelope.From, body, c.context.Now)
+		c.scheduleLivenessTick()
 	case *wire.OutageReport:
 		c.node.handleOutageReport(body)
 	case *wire.LoadReportRequest:
@@ -125,7 +128,7 @@ func (c *controlLoop) scheduleLivenessTick() { c.livenessDueAt = 0 }
 // ReportDialRefused reports that the address of peer has refused a connection, or has closed it during the handshake.
 func (n *Node) ReportDialRefused(peer kv.NodeID) {
 	n.control.post(func() {
-		n.liveness.ReportDialRefused(peer, n.control.context.Now)
+		n.liveness.DeclareFailed(peer, n.control.context.Now)
 		n.control.scheduleLivenessTick()
 	})
 }

@@ -44,6 +44,7 @@ func (n *Node) DescribeInFrame(frame *parakvv1.ResponseFrame) {
 	frame.ClusterId, frame.NodeId, frame.Incarnation = n.GetDirectory().ClusterID, uint32(n.id), coordinator.GetClientIncarnation(n.run.Incarnation)
 	frame.ClusterTime, frame.CoordinatorLoadPercent = uint64(n.clock.Peek()), n.GetCoordinatorLoadPercent()
 	frame.NodeIsSlow, frame.NodeIsDraining = n.IsSlowForClients(), n.IsDraining() || n.isShuttingDown()
+	frame.FailedNodeIds = n.liveness.ListFailedNodeIDs()
 }
 
 func (n *Node) newNotReadyError() *parakvv1.Error {

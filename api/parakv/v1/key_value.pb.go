@@ -2515,8 +2515,11 @@ type ResponseFrame struct {
 	ClusterId   uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The node rejects new requests as UNAVAILABLE, and finishes its open transactions.
 	NodeIsDraining bool `protobuf:"varint,11,opt,name=node_is_draining,json=nodeIsDraining,proto3" json:"node_is_draining,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Nodes that have just become silent toward both other zones. A client need not wait
+	// for its own timeout before it closes a stream on which such a node does not respond.
+	FailedNodeIds []uint32 `protobuf:"varint,12,rep,packed,name=failed_node_ids,json=failedNodeIds,proto3" json:"failed_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseFrame) Reset() {
@@ -2624,6 +2627,13 @@ func (x *ResponseFrame) GetNodeIsDraining() bool {
 		return x.NodeIsDraining
 	}
 	return false
+}
+
+func (x *ResponseFrame) GetFailedNodeIds() []uint32 {
+	if x != nil {
+		return x.FailedNodeIds
+	}
+	return nil
 }
 
 type FailedCondition struct {
@@ -3063,7 +3073,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\x126\n" +
 	"\x17accepts_progress_frames\x18\x02 \x01(\bR\x15acceptsProgressFrames\x12\x1f\n" +
 	"\vclient_name\x18\x03 \x01(\tR\n" +
-	"clientName\"\xba\x03\n" +
+	"clientName\"\xe2\x03\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
@@ -3078,7 +3088,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\n" +
 	" \x01(\x06R\tclusterId\x12(\n" +
-	"\x10node_is_draining\x18\v \x01(\bR\x0enodeIsDraining\"\xf9\x02\n" +
+	"\x10node_is_draining\x18\v \x01(\bR\x0enodeIsDraining\x12&\n" +
+	"\x0ffailed_node_ids\x18\f \x03(\rR\rfailedNodeIds\"\xf9\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +

@@ -71,6 +71,7 @@ var (
 	LeaseTransferred      = defineEvent("lease_transfer_started")
 	TransferAbandoned     = defineEvent("lease_transfer_abandoned")
 	PromiseWithdrawn      = defineEvent("promise_withdrawn")
+	SilenceConfirmed      = defineEvent("silence_confirmed")
 	PromiseShortened      = defineEvent("promise_shortened")
 	FollowerSuspended     = defineEvent("follower_suspended")
 	LeaderResigned        = defineEvent("leader_resigned")

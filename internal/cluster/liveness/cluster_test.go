@@ -25,6 +25,8 @@ type testCluster struct {
 	directory *directory.Directory
 	nodes     []*testNode
 	messages  []sentMessage
+
+	dropsSilenceReports bool
 }
 
 type sentMessage struct {
@@ -146,6 +148,11 @@ func (c *testCluster) runStep() {
 			m.to.HandleHeartbeat(m.from.id, body)
 		case *wire.HeartbeatReply:
 			m.to.HandleReply(m.from.id, body)
+			m.to.ObserveRoundTrip(m.from.id, body, c.now)
+		case *wire.SilenceReport:
+			if !c.dropsSilenceReports {
+				m.to.HandleSilenceReport(m.from.id, body, c.now)
+			}
 		}
 	}
 }

@@ -89,6 +89,7 @@ func (t *Tracker) SetDirectory(d *directory.Directory) {
 func (t *Tracker) Tick(now time.Duration) time.Duration {
 	changed := false
 	if now >= t.nextHeartbeatAt {
+		t.observeOwnStall(now)
 		t.observeHeartbeatDelay(now, now-t.nextHeartbeatAt)
 		// All nodes send at the same cluster time, so an idle node wakes up once for
 		// its peers' heartbeats instead of once for each.
@@ -107,7 +108,8 @@ func (t *Tracker) Tick(now time.Duration) time.Duration {
 		t.separateSilentContacts(now)
 		t.isolated.Store(t.detectIsolation(now))
 	}
-	due := t.nextHeartbeatAt
+	due := min(t.nextHeartbeatAt, t.reportSilentPeers(now))
+	t.publishFailedNodes(now)
 	for p := range t.iteratePeers() {
 		if p.promisedEpoch.Load() == 0 {
 			continue
@@ -140,7 +142,7 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		p.isQuiet.Store(isMonitored && !hasSentData)
 		if !isMonitored {
 			p.awaitingResponseSince = 0
-			p.hasRefusedDial.Store(false)
+			p.hasFailed.Store(false)
 			p.suspected.Store(false)
 			continue
 		}
@@ -263,7 +265,7 @@ func (t *Tracker) HandleReply(from kv.NodeID, reply *wire.HeartbeatReply) {
 	t.HandleClockEcho(from, wire.ClockEcho{RunID: reply.RunID, SentAt: reply.SentAt})
 	t.observeContact(p, reply.SentAt, now)
 	t.recordRunFence(p, reply)
-	p.hasRefusedDial.Store(false)
+	p.hasFailed.Store(false)
 	changed := p.suspected.Swap(false)
 	changed = !p.verified.Swap(true) || changed
 	if previous := t.GetSupport(from); reply.Epoch != 0 && reply.SentAt+leaseDuration > previous.Expiry {

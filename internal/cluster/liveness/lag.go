@@ -146,11 +146,12 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	if reply.RunID != t.run.ID || node == nil {
 		return
 	}
-	lag := &t.getOrCreatePeer(from).lag
 	if t.isInOwnZone(node) {
 		return
 	}
-	lag.leastRoundTrip.Store(int64(lag.roundTrips.addSample(now, roundTrip)))
+	p := t.getOrCreatePeer(from)
+	p.lag.leastRoundTrip.Store(int64(p.lag.roundTrips.addSample(now, roundTrip)))
+	t.observeReplyDelay(p, roundTrip, now)
 	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
 	if index < 0 {
 		index = len(t.lag.links)

@@ -28,7 +28,7 @@ func (t *Tracker) requestRenewalIfStepped(clock hlc.Timestamp) {
 }
 
 // renewPromisesIfStepped sends extra heartbeats, and leaves the schedule of the regular ones as it is.
-// A live peer that has refused a dial gets one too, and then renews its promise before that ends.
+// A live peer that was declared failed gets one too, and then renews its promise before that ends.
 func (t *Tracker) renewPromisesIfStepped(now time.Duration) {
 	if uint64(t.config.Clock.Peek()) <= t.renewalClock.Load() {
 		return

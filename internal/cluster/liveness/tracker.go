@@ -21,7 +21,7 @@ const (
 	// heartbeat. The difference tolerates a 5% difference in clock rates.
 	leaseDuration = promiseDuration * 95 / 100
 	// ceilingLead is how far a requested ceiling is ahead of the clock. A
-	// successor's clock jumps by at most ceilingLead - promiseDuration, or by all of it after a refused dial.
+	// successor's clock jumps by at most ceilingLead - promiseDuration, or by all of it after DeclareFailed.
 	ceilingLead = 450 * time.Millisecond
 	// ceilingStep is the extra lead of the durable ceiling, which saves syncs.
 	ceilingStep = 300 * time.Millisecond
@@ -74,8 +74,8 @@ type peer struct {
 	replicaCount atomic.Int32
 	watchedUntil atomic.Int64
 	suspected    atomic.Bool
-	// hasRefusedDial is set only while suspected is.
-	hasRefusedDial atomic.Bool
+	// hasFailed is set only while suspected is.
+	hasFailed atomic.Bool
 	// hasSentData is set by a frame from a shard of the peer. isQuiet is set while
 	// the peer is monitored and a heartbeat interval passed without one.
 	hasSentData, isQuiet atomic.Bool
@@ -91,6 +91,7 @@ type peer struct {
 	runFenceVersion atomic.Uint64
 
 	lag peerLag
+	peerSilence
 	// echoedSentAt is when the latest heartbeat or wire.ClockProbe with a response was sent, or zero.
 	echoedSentAt atomic.Int64
 	// clockBound is the ClockBound of the latest frame from the peer, or zero.
@@ -123,6 +124,7 @@ type Tracker struct {
 
 	lag          ownLag
 	stepDetector stepDetector
+	silence      silenceDetector
 
 	// initialState is the argument of Start, which nobody modifies.
 	initialState           *State
@@ -246,7 +248,9 @@ func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader, hasData 
 	t.config.Clock.Observe(header.Clock)
 	t.requestRenewalIfStepped(header.Clock)
 	p := t.getOrCreatePeer(from)
-	p.clockBound.Store(int64(makeClockBound(header.Clock, t.config.ReadMonotonic())))
+	now := t.config.ReadMonotonic()
+	p.heardAt.Store(int64(now))
+	p.clockBound.Store(int64(makeClockBound(header.Clock, now)))
 	if p.directoryVersion.Load() != header.DirectoryVersion {
 		p.directoryVersion.Store(header.DirectoryVersion)
 	}

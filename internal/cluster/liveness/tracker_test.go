@@ -76,6 +76,7 @@ func TestRolledBackDiskIsDetectedAndGetsNoPromise(t *testing.T) {
 func TestIsolationRequiresTheLossOfBothOtherZones(t *testing.T) {
 	c, n, second, third := startTestCluster(t)
 	second.setIsolated(true)
+	c.dropsSilenceReports = true
 	delay := c.runUntil(suspicionTimeout+3*heartbeatInterval, func() bool { return n.IsSuspected(second.id) })
 	requireAtLeast(t, "suspicion_delay", delay, suspicionTimeout-2*stepDuration)
 	c.runFor(time.Second)

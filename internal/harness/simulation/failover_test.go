@@ -12,6 +12,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 const (
@@ -178,23 +179,37 @@ func (l *transferLoad) crashZone(mode CrashMode) {
 	}
 }
 
+func dropSilenceReports(frame *Frame) FrameAction {
+	_, envelopes := frame.Decode()
+	if slices.ContainsFunc(envelopes, func(envelope wire.Envelope) bool { return envelope.Body.GetKind() == wire.KindSilenceReport }) {
+		return FrameDrop
+	}
+	return FrameDeliver
+}
+
 func TestTransferLatencyAfterAFault(t *testing.T) {
 	const ms = time.Millisecond
-	// A failover takes the rest of a promise of 400 ms, and an election.
+	// A failover takes at most the rest of a promise of 400 ms, and an election.
 	const failoverTime, settlingTime, loadTime = 460 * ms, 1000 * ms, 1500 * ms
-	// A refused dial ends that promise after 25 ms.
-	const killedFailoverTime = 70 * ms
+	// A refused dial ends that promise after 25 ms, and reported silence after 100 to 150 ms.
+	const killedFailoverTime, silentFailoverTime = 70 * ms, 180 * ms
 	for name, fault := range map[string]struct {
 		inject func(*transferLoad)
 		// maxP90Increase applies from settlingTime. Longer latencies are waits for locks.
 		maxLatency, maxP90Increase time.Duration
 	}{
 		"leaseholder killed":      {func(l *transferLoad) { l.getLeaseholderHost().Crash(CrashProcess) }, killedFailoverTime, 3 * ms / 2},
-		"leaseholder powered off": {func(l *transferLoad) { l.getLeaseholderHost().Crash(CrashPowerLoss) }, failoverTime, 3 * ms / 2},
+		"leaseholder powered off": {func(l *transferLoad) { l.getLeaseholderHost().Crash(CrashPowerLoss) }, silentFailoverTime, 3 * ms / 2},
+		"leaseholder powered off, without silence reports": {func(l *transferLoad) {
+			l.Network.Interceptor = dropSilenceReports
+			l.getLeaseholderHost().Crash(CrashPowerLoss)
+		}, failoverTime, 3 * ms / 2},
+		"coordinator powered off": {func(l *transferLoad) { l.coordinators[0].Crash(CrashPowerLoss) }, silentFailoverTime, 3 * ms / 2},
 		"zone killed":             {func(l *transferLoad) { l.crashZone(CrashProcess) }, killedFailoverTime, ms},
 		"coordinator killed":      {func(l *transferLoad) { l.coordinators[0].Crash(CrashProcess) }, killedFailoverTime, 3 * ms / 2},
 		"leaseholder shut down":   {func(l *transferLoad) { l.getLeaseholderHost().ShutDown(time.Second) }, 20 * ms, 3 * ms / 2},
-		"zone powered off": {func(l *transferLoad) {
+		"zone powered off":        {func(l *transferLoad) { l.crashZone(CrashPowerLoss) }, silentFailoverTime, ms},
+		"zone powered off, with clients that wait for their own timeout": {func(l *transferLoad) {
 			l.clientDelay = clientSilenceTimeout
 			l.crashZone(CrashPowerLoss)
 		}, failoverTime, ms},
@@ -230,7 +245,7 @@ func TestTransferLatencyAfterAFault(t *testing.T) {
 func TestBacklogOfAKilledZoneIsPacedAndEndsSoon(t *testing.T) {
 	const burstCount, maxLatency = 1500, 500 * time.Millisecond
 	l := startTransferLoad(t)
-	l.Network.OmitsRefusals = true // The backlog needs a whole promise to build up.
+	l.Network.OmitsRefusals, l.Network.Interceptor = true, dropSilenceReports // The backlog needs a whole promise to build up.
 	l.crashZone(CrashProcess)
 	l.coordinators = []*Host{l.pickCoordinator()}
 	faultAt := l.now

@@ -95,6 +95,7 @@ const (
 	KindNodeReport
 	KindLagReport
 	KindOutageReport
+	KindSilenceReport
 	KindVerification
 )
 

@@ -116,7 +116,7 @@ func (l *Leaseholder) Tick() {
 // would take its locks in turn, and keep them until its recovery. A live coordinator sends it again.
 func (l *Leaseholder) isAbandoned(r *request) bool {
 	coordinator := r.Owner.Transaction.ID.Coordinator()
-	if l.Context.Now-r.deliveredAt < abandonedRequestAge && (r.caller.GetRelay() != 0 || !l.Context.Liveness.IsRefusing(coordinator)) {
+	if l.Context.Now-r.deliveredAt < abandonedRequestAge && (r.caller.GetRelay() != 0 || !l.Context.Liveness.HasFailed(coordinator)) {
 		return false
 	}
 	return (!l.Context.IsNodeHealthy(coordinator) && l.Context.Liveness.IsSuspected(coordinator)) || l.hasRestarted(coordinator, r.Owner.Transaction.Incarnation)
@@ -127,11 +127,11 @@ func (l *Leaseholder) checkCoordinators() {
 	var staleIDs []kv.TransactionID
 	for index := range l.participantOrder {
 		p := &l.participantOrder[index]
-		isRefusing := l.Context.Liveness.IsRefusing(p.coordinator)
-		if !isRefusing && (now < p.checkAt || (now < p.recheckAt && l.Context.IsNodeHealthy(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation))) {
+		hasFailed := l.Context.Liveness.HasFailed(p.coordinator)
+		if !hasFailed && (now < p.checkAt || (now < p.recheckAt && l.Context.IsNodeHealthy(p.coordinator) && !l.hasRestarted(p.coordinator, p.incarnation))) {
 			continue
 		}
-		if age := now - p.since; isRefusing || age >= pacing.RecordWatchDelay || (age >= pacing.WatchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
+		if age := now - p.since; hasFailed || age >= pacing.RecordWatchDelay || (age >= pacing.WatchDelay && (p.CountLocks() > 0 || p.isOverdue)) {
 			l.checkCoordinator(p.participant)
 		}
 		if p.staleSince == 0 {
@@ -198,10 +198,10 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 	}
 }
 
-// mayLackRecord reports whether the coordinator of p has exited so soon after its request that it may
+// mayLackRecord reports whether the coordinator of p has failed so soon after its request that it may
 // have sent no record. Then no other leaseholder starts the recovery. Few transactions are that young.
 func (l *Leaseholder) mayLackRecord(p *participant) bool {
-	return p.staleSince-p.since < recoveryDelay && l.Context.Liveness.IsRefusing(p.Transaction.ID.Coordinator())
+	return p.staleSince-p.since < recoveryDelay && l.Context.Liveness.HasFailed(p.Transaction.ID.Coordinator())
 }
 
 // delaysOthers reports whether p must be recovered if its coordinator is slow. That would abort an open transaction,

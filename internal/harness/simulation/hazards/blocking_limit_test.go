@@ -171,6 +171,7 @@ func TestOwnWaitForALockDoesNotCountAsBlocking(t *testing.T) {
 
 func TestOwnWaitForAFailoverDoesNotCountAsBlocking(t *testing.T) {
 	s := startScript(t)
+	s.holdSilenceReports()
 	holder := s.beginTransaction(s.coordinator, alice).submitWrites(makePut(alice, "1"))
 	s.awaitLockCount(alice, 1)
 	waiter := s.submitBatch(s.rival, makeAdd(alice, 1))

@@ -9,6 +9,7 @@ import (
 
 func TestResumedLeaderServesNoReadAndNoFailedCondition(t *testing.T) {
 	s := startScript(t)
+	s.holdSilenceReports()
 	leader, firstFollower, secondFollower := s.getInitialMembers(bob)
 	leader.Pause()
 	s.partitionHost(leader, firstFollower, secondFollower)

@@ -229,7 +229,12 @@ func TestLagWithoutAnOutlierMovesNoLease(t *testing.T) {
 		"one zone is far from the others": func(s *slowScript) {
 			s.delayFrames(40*ms, func(from, to *simulation.Host) bool { return (from.Zone == "a") != (to.Zone == "a") })
 		},
-		"one node pauses once": func(s *slowScript) {
+		"one node pauses once for less than the silence timeout": func(s *slowScript) {
+			leader, _, _ := s.getInitialMembers(bob)
+			makeProcessFault(99*ms, time.Hour)(s, leader)
+		},
+		"one node pauses once without silence reports": func(s *slowScript) {
+			s.holdSilenceReports()
 			leader, _, _ := s.getInitialMembers(bob)
 			makeProcessFault(300*ms, time.Hour)(s, leader)
 		},

@@ -7,8 +7,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 )
 
-// A machine whose node has exited refuses connections, which reveals the failure long before a promise expires.
-// A proxy or a firewall can refuse them for a live node too, so the signal only shortens waits. A promise may end
+// Two signals reveal a failure long before a promise expires: a refused dial, and silence that two zones
+// report (silence.go). Either can occur for a live node too, so they only shorten waits. A promise may end
 // at any time: withdrawPromise moves the clock past its ceiling, and a fresh read needs a lease query (spec/lease).
 //
 // All leases have about the same ceiling, so one step of the clock to that ceiling would make them all lapse. The
@@ -22,16 +22,15 @@ const (
 	maxWallLead = 2 * time.Second
 )
 
-// ReportDialRefused suspects node until it responds to a heartbeat. If node leads a group, it also ends the promise
+// DeclareFailed suspects node until it responds to a heartbeat. If node leads a group, it also ends the promise
 // to it within withdrawalDelay, unless a heartbeat renews that first. The caller must then call Tick.
-func (t *Tracker) ReportDialRefused(node kv.NodeID, now time.Duration) {
+func (t *Tracker) DeclareFailed(node kv.NodeID, now time.Duration) {
 	t.ReportConnectionLost(node, now)
 	p := t.getOrCreatePeer(node)
-	if !p.hasRefusedDial.Swap(true) {
+	if !p.hasFailed.Swap(true) {
 		t.config.OnChange()
 	}
 	// If the peer has missed two heartbeats, the other leases are that far ahead already, and one step suffices.
-	// That is usual, because the kernel frees a process's memory before it closes its sockets.
 	withdrawAt := max(now, min(now+withdrawalDelay, p.heartbeatAt+overdueTimeout))
 	if p.promisedEpoch.Load() == 0 || !p.isLeader || p.promiseExpiry <= withdrawAt || t.wallLead > maxWallLead {
 		return
@@ -41,10 +40,9 @@ func (t *Tracker) ReportDialRefused(node kv.NodeID, now time.Duration) {
 	t.config.Clock.Observe(p.grantedCeiling.Add(-ceilingLead / 2))
 }
 
-// IsRefusing reports whether node has refused a connection, and has responded to no heartbeat since.
-// Its process has then probably exited. Any goroutine may call it.
-func (t *Tracker) IsRefusing(node kv.NodeID) bool {
-	return t.getOrCreatePeer(node).hasRefusedDial.Load()
+// HasFailed reports whether node has responded to no heartbeat since DeclareFailed. Any goroutine may call it.
+func (t *Tracker) HasFailed(node kv.NodeID) bool {
+	return t.getOrCreatePeer(node).hasFailed.Load()
 }
 
 // CountLeader adds delta to the number of local replicas that are leaders. Any goroutine may call it.

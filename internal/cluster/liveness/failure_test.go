@@ -10,7 +10,7 @@ func (c *testCluster) refuseDials(leader *testNode) {
 	leader.setIsolated(true)
 	for _, n := range c.nodes {
 		if n != leader {
-			n.ReportDialRefused(leader.id, c.now)
+			n.DeclareFailed(leader.id, c.now)
 		}
 	}
 }
@@ -30,7 +30,7 @@ func TestRefusedDialEndsThePromiseAboveItsCeilingAndKeepsOtherLeases(t *testing.
 		c.runFor(offset % (3 * heartbeatInterval))
 		ceiling := leader.GetSupport(first.id).Ceiling
 		c.refuseDials(leader)
-		requireEqual(t, "is_refusing", first.IsRefusing(leader.id), true)
+		requireEqual(t, "has_failed", first.HasFailed(leader.id), true)
 		for range promiseDuration / stepDuration {
 			c.runStep()
 			clock := first.config.Clock.Peek()
@@ -46,7 +46,7 @@ func TestRefusedDialEndsThePromiseAboveItsCeilingAndKeepsOtherLeases(t *testing.
 func TestRefusedDialShortensOnlyThePromiseToALeader(t *testing.T) {
 	c, leader, first, second := startClusterWithLeader(t)
 	second.setIsolated(true)
-	first.ReportDialRefused(second.id, c.now)
+	first.DeclareFailed(second.id, c.now)
 	c.runFor(promiseDuration - 2*heartbeatInterval)
 	requireAtLeast(t, "epoch_of_follower", first.GetPromisedEpoch(second.id), 1)
 	c.refuseDials(leader)
@@ -66,10 +66,10 @@ func TestRefusedDialEndsThePromiseOfAnOverdueLeaderAtOnce(t *testing.T) {
 func TestHeartbeatAfterAFalseRefusalKeepsTheEpoch(t *testing.T) {
 	c, leader, first, _ := startClusterWithLeader(t)
 	epoch := first.GetPromisedEpoch(leader.id)
-	first.ReportDialRefused(leader.id, c.now)
+	first.DeclareFailed(leader.id, c.now)
 	c.runFor(promiseDuration)
 	requireEqual(t, "epoch", first.GetPromisedEpoch(leader.id), epoch)
-	requireEqual(t, "is_refusing", first.IsRefusing(leader.id), false)
+	requireEqual(t, "has_failed", first.HasFailed(leader.id), false)
 }
 
 func TestRepeatedRefusalsBoundTheLeadOfClusterTime(t *testing.T) {
