@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -32,9 +33,13 @@ const (
 	// notice. It takes a quarter once that filter has urgentKeysPerWord, as in a bulk load.
 	replacementSleepFactor, urgentSleepFactor = 15, 3
 	urgentKeysPerWord                         = 5
-	// restartThreadCount threads load the filter of a store that has none.
-	restartThreadCount = 4
+	// Three quarters of the cores load the filter of a store that has none, within these numbers of threads.
+	minRestartThreadCount, maxRestartThreadCount = 4, 16
 )
+
+func getRestartThreadCount() int {
+	return min(max(runtime.GOMAXPROCS(0)*3/4, minRestartThreadCount), maxRestartThreadCount)
+}
 
 // filterBuilder is the state of maintainKeyFilter.
 type filterBuilder struct {
@@ -149,7 +154,7 @@ func (s *Store) loadKeyFilter(hashCount float64) error {
 		start, s.filterBuilder.attemptedSequence = max(start, s.filterBuilder.saved.sequence), s.filterBuilder.saved.sequence
 	}
 	// The simulation must not depend on goroutines.
-	threadCount := uint64(restartThreadCount)
+	threadCount := uint64(getRestartThreadCount())
 	if s.options.MergesSynchronously {
 		threadCount = 1
 	}

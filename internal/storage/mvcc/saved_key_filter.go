@@ -109,11 +109,11 @@ func (s *Store) readSavedFilter() *keyFilter {
 
 func (s *Store) readFilterChunks(file vfs.File, saved *savedFilter, filter *keyFilter) error {
 	var readers errgroup.Group
-	chunks := slices.Collect(slices.Chunk(filter.blocks, blocksPerFilterChunk))
-	for firstIndex := range min(restartThreadCount, len(chunks)) {
+	chunks, threadCount := slices.Collect(slices.Chunk(filter.blocks, blocksPerFilterChunk)), getRestartThreadCount()
+	for firstIndex := range min(threadCount, len(chunks)) {
 		readers.Go(func() error {
 			buffer := make([]byte, len(chunks[firstIndex])*filterBlockBytes)
-			for index := firstIndex; index < len(chunks); index += restartThreadCount {
+			for index := firstIndex; index < len(chunks); index += threadCount {
 				if s.latch.GetContext().Err() != nil {
 					return errCanceled
 				}
