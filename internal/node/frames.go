@@ -82,6 +82,8 @@ func estimateDataBytes(message wire.Message) (byteCount int) {
 		for index := range message.Versions {
 			byteCount += len(message.Versions[index].Value)
 		}
+	case *wire.SnapshotChunk:
+		byteCount = len(message.Data)
 	case *wire.ScanResult:
 		for index := range message.Rows {
 			byteCount += message.Rows[index].CountBytes()

@@ -112,10 +112,10 @@ func (k Kind) IsResponse() bool { return k >= KindRedirect && k < KindPush }
 func (k Kind) IsDeferrable() bool { return k == KindDone || k == KindCleanup }
 
 // IsBorrowed reports whether a received message, and the bytes that it refers to, are valid
-// only during its handler. That holds for the messages of a commit, so they allocate nothing.
+// only during its handler. That holds for the messages of a commit and of a copy, so they allocate nothing.
 func (k Kind) IsBorrowed() bool {
 	switch k {
-	case KindPrepare, KindPrepareBatch, KindBatchResult, KindDecide, KindOutcome, KindResolve, KindDone, KindCleanup, KindDirectAck, KindRaft, KindProgress:
+	case KindPrepare, KindPrepareBatch, KindBatchResult, KindDecide, KindOutcome, KindResolve, KindDone, KindCleanup, KindDirectAck, KindRaft, KindProgress, KindSnapshotChunk:
 		return true
 	default:
 		return false

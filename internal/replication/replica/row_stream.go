@@ -29,6 +29,8 @@ type rowSource struct {
 	// part is what the present stream completes if it reaches the end of its keys.
 	part     copyprogress.Part
 	importer *mvcc.Import
+	// chunk is a copy of the latest one, whose message is borrowed.
+	chunk []byte
 	// isImporting is set while a worker has importer. isCancelled discards its result.
 	isImporting, isCancelled bool
 }
@@ -61,7 +63,10 @@ func (r *Replica) importRows(source *rowSource, data []byte, sourceIndex uint64)
 	f, importer, scheduler := source.fetch, source.importer, &r.host.snapshots
 	// A pending ClearSpans must precede the rows, and a later one ends the import.
 	r.host.session.Commit()
-	importer.PrepareChunk(data)
+	if len(data) > 0 {
+		source.chunk = append(source.chunk[:0], data...)
+	}
+	importer.PrepareChunk(source.chunk[:len(data)])
 	if !r.hasAppliedKnownHandovers() {
 		f.endStream(false)
 		return

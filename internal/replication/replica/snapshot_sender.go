@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bufferpool"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -136,6 +137,9 @@ func (h *Host) tickSnapshots() {
 		}
 		if s.isCancelled {
 			s.closeExporter()
+		}
+		if s.isCancelled && s.follower == nil {
+			bufferpool.FreeLarge(s.chunk.Data)
 		}
 		return s.isCancelled
 	})
@@ -289,10 +293,11 @@ func (s *snapshotSender) sendState(targetBytes int, readDuration time.Duration) 
 }
 
 func (s *snapshotSender) readRows(targetBytes int) {
-	var data []byte
+	// The receiver has the previous chunk. The margin is for the last row or block.
+	data := bufferpool.GrowLarge(s.chunk.Data[:0], targetBytes+targetBytes/8)
 	var isDone bool
 	var err error
-	s.readInBackground(func() { data, isDone, err = s.exporter.ReadChunk(targetBytes) }, func(duration time.Duration) {
+	s.readInBackground(func() { data, isDone, err = s.exporter.ReadChunk(data, targetBytes) }, func(duration time.Duration) {
 		if err != nil {
 			panic(&mvcc.StorageError{Cause: err})
 		}

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -168,11 +169,20 @@ func visitItems(chunk []byte, visit func(*chunkItem) error) error {
 const (
 	// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
 	maxSkipsPerChunk = 16 << 10
-	// A chunk of up to maxPreallocatedChunkBytes, and its last row, need one allocation.
-	maxPreallocatedChunkBytes = 8 << 20
-	// A chunk is allocated for its target size once it has minPreallocatedChunkBytes.
-	minPreallocatedChunkBytes = 4 << 10
+	// bytesPerYield of a chunk take about 0.1 ms.
+	bytesPerYield = 16 << 10
 )
+
+// processorYielder lets an event loop run that waits for one of Go's processors. The
+// scheduler would preempt a copy only after 10 ms.
+type processorYielder struct{ byteCount int }
+
+func (y *processorYielder) yieldIfDue(addedBytes int) {
+	if y.byteCount += addedBytes; y.byteCount >= bytesPerYield {
+		y.byteCount = 0
+		runtime.Gosched()
+	}
+}
 
 // chunkWriter builds one chunk.
 type chunkWriter struct {
@@ -180,6 +190,7 @@ type chunkWriter struct {
 	targetBytes int
 	// skipCount is the omitted keys and the exhausted bounds.
 	skipCount int
+	yielder   processorYielder
 }
 
 func (w *chunkWriter) countBytes() int { return len(w.encoder.Buffer()) }
@@ -189,8 +200,6 @@ func (w *chunkWriter) isFull() bool {
 }
 
 func (w *chunkWriter) appendItem(item chunkItem) {
-	if fullBytes := min(w.targetBytes, maxPreallocatedChunkBytes) * 9 / 8; w.countBytes() >= minPreallocatedChunkBytes && cap(w.encoder.Buffer()) < fullBytes {
-		w.encoder.Reset(append(make([]byte, 0, fullBytes), w.encoder.Buffer()...))
-	}
+	w.yielder.yieldIfDue(len(item.key) + len(item.value))
 	item.Code(&w.encoder)
 }

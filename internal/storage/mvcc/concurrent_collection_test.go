@@ -231,7 +231,7 @@ func runLaggingPhase(t *testing.T, schedule *writeSchedule, source, lagging *col
 				defer exporter.Close()
 				defer importer.Discard()
 				for isDone := false; !isDone; {
-					chunk, isLast, err := exporter.ReadChunk(4 << 10)
+					chunk, isLast, err := exporter.ReadChunk(nil, 4<<10)
 					if err == nil {
 						importer.PrepareChunk(chunk)
 						_, err = importer.Run()

@@ -67,10 +67,11 @@ func (s *Store) NewExporter(source ExportSource, request ExportRequest) *Exporte
 	return e
 }
 
-// ReadChunk returns the next items, for an Import. The chunk ends with the row or block that
-// reaches targetBytes, or earlier after many omitted keys, so it can be empty.
-func (e *Exporter) ReadChunk(targetBytes int) (chunk []byte, done bool, err error) {
+// ReadChunk returns the next items, for an Import. It overwrites buffer, which may be nil. The chunk ends with
+// the row or block that reaches targetBytes, or earlier after many omitted keys, so it can be empty.
+func (e *Exporter) ReadChunk(buffer []byte, targetBytes int) (chunk []byte, done bool, err error) {
 	writer := &chunkWriter{targetBytes: targetBytes}
+	writer.encoder.Reset(buffer[:0])
 	if e.end == nil {
 		err = e.startStream(writer)
 	}

@@ -44,7 +44,7 @@ func importWholeStream(t testReporter, store *Store, since hlc.Timestamp, chunks
 func readAllChunks(t testReporter, exporter *Exporter, targetBytes int) (chunks [][]byte) {
 	t.Helper()
 	for {
-		chunk, done, err := exporter.ReadChunk(targetBytes)
+		chunk, done, err := exporter.ReadChunk(nil, targetBytes)
 		requireNoError(t, err)
 		if chunks = append(chunks, chunk); done {
 			return chunks

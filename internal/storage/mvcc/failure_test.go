@@ -117,7 +117,7 @@ func TestReadOfDamagedTableReportsCorruption(t *testing.T) {
 		"export": func(store *Store, _ *Session) {
 			exporter := store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeWholeRequest(0))
 			defer exporter.Close()
-			if _, _, err := exporter.ReadChunk(1 << 20); err != nil {
+			if _, _, err := exporter.ReadChunk(nil, 1<<20); err != nil {
 				panic(err)
 			}
 		},

@@ -60,7 +60,7 @@ func (s *Store) NewImport(request ExportRequest, target ImportTarget) *Import {
 }
 
 // PrepareChunk precedes each Run, and does not block. A later ClearSpans or InterruptCollection makes that
-// Run return ErrSpansCleared. It may then be repeated, with a chunk of nil.
+// Run return ErrSpansCleared. It may then be repeated, with an empty chunk. The caller may reuse chunk after any other result.
 func (i *Import) PrepareChunk(chunk []byte) {
 	i.chunk, i.writer = chunk, i.writer.store.newBackgroundWriter()
 }
@@ -73,7 +73,7 @@ func (i *Import) Run() (end []byte, err error) {
 	if (i.tables.table != nil || len(i.tables.tables) > 0) && s.lacksSpaceForOutput(len(chunk)+minMergeFreeBytes) {
 		return nil, ErrNoSpaceForTables
 	}
-	err = visitItems(chunk, i.addItem)
+	err = i.addItems(chunk)
 	if errors.Is(err, sstwriter.ErrKeyOrder) || errors.Is(err, sstwriter.ErrMalformedBlock) {
 		err = fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 	}
@@ -92,6 +92,18 @@ func (i *Import) CountReusedBlocks() int { return i.reusedBlockCount }
 // Discard removes the tables of an incomplete stream. It may block.
 func (i *Import) Discard() { i.tables.Discard() }
 
+// addItems leaves half of the processors to the event loops and the store's other tasks.
+func (i *Import) addItems(chunk []byte) error {
+	slots := i.writer.store.importSlots
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	var yielder processorYielder
+	return visitItems(chunk, func(item *chunkItem) error {
+		yielder.yieldIfDue(len(item.key) + len(item.value))
+		return i.addItem(item)
+	})
+}
+
 func (i *Import) addItem(item *chunkItem) error {
 	isContent := item.kind == itemRow || item.kind == itemBlock
 	if (item.kind == itemHeader) != (i.header == nil) || i.end != nil || isContent && (i.section == nil || i.section.hasBlocks != (item.kind == itemBlock)) {
@@ -106,7 +118,8 @@ func (i *Import) addItem(item *chunkItem) error {
 	case itemBlock:
 		return i.addBlock(item.value)
 	case itemSection:
-		item.section.keys = item.section.keys.Intersect(i.request.Keys)
+		keys := item.section.keys.Intersect(i.request.Keys)
+		item.section.keys = rowcodec.Bounds{Lower: copyBytes(keys.Lower), Upper: copyBytes(keys.Upper)}
 		return i.replaceSection(item.section)
 	case itemKeyList:
 		i.lists = append(i.lists, item.list)

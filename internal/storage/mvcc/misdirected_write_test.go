@@ -125,7 +125,7 @@ func (f alignedTables) listReaders() map[string]func(*Session) error {
 		"snapshot": func(s *Session) error {
 			exporter := s.store.NewExporter(ExportSource{Spans: wholeStore.Spans}, makeWholeRequest(0))
 			defer exporter.Close()
-			chunk, _, err := exporter.ReadChunk(1 << 20)
+			chunk, _, err := exporter.ReadChunk(nil, 1<<20)
 			if err != nil {
 				return err
 			}

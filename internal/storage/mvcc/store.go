@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,8 @@ type Store struct {
 	readWait            readWaitMonitor
 	preloadSlots        chan struct{}
 	pendingPreloadCount atomic.Int64
+	// importSlots has one element for each Import that is decoding a chunk.
+	importSlots chan struct{}
 
 	horizons       horizonState
 	collectionPlan atomic.Pointer[collectionPlan]
@@ -110,6 +113,7 @@ func newStore(options Options) *Store {
 	s := &Store{
 		options:        options,
 		preloadSlots:   make(chan struct{}, maxRunningPreloads),
+		importSlots:    make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 		pool:           writebuffer.NewPool(options.MemtableBytes),
 		repairer:       newRepairer(options),
 		revocations:    revocationList{last: &revocation{}},
