@@ -113,9 +113,10 @@ func (r *Replica) finishRowStream(source *rowSource, end []byte, sourceIndex uin
 		return
 	}
 	f.endStream(true)
-	if duration := r.context.Now - f.startedAt; duration < targetStreamDuration/2 {
+	// The installation does not count: it takes about as long for a small stream, which would then stay small.
+	if duration := f.requestedAt - f.startedAt; duration < targetStreamDuration {
 		source.streamBytes = min(2*source.streamBytes, maxStreamChunkCount*chunkBytes)
-	} else if duration > 2*targetStreamDuration {
+	} else if duration > 3*targetStreamDuration {
 		source.streamBytes = max(source.streamBytes/2, chunkBytes/minStreamDivisor)
 	}
 	if pending, found := r.selectPendingPart(source); found {

@@ -169,6 +169,8 @@ func visitItems(chunk []byte, visit func(*chunkItem) error) error {
 const (
 	// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
 	maxSkipsPerChunk = 16 << 10
+	// An omitted key takes about as long as bytesPerSkip of a chunk.
+	bytesPerSkip = 16
 	// bytesPerYield of a chunk take about 0.1 ms.
 	bytesPerYield = 16 << 10
 )

@@ -52,7 +52,7 @@ type Exporter struct {
 	steps            []exportStep
 	isSectionStarted bool
 	blocks           []block.Handle
-	// exportedBytes is the size of the earlier chunks.
+	// exportedBytes is the size of the earlier chunks, and bytesPerSkip for each key that they omit.
 	exportedBytes int
 	// unlisted is the spans that the key lists have yet to cover.
 	unlisted []kv.Span
@@ -90,7 +90,7 @@ func (e *Exporter) ReadChunk(buffer []byte, targetBytes int) (chunk []byte, done
 	if done = err == nil && len(e.steps)+len(e.unlisted) == 0; done {
 		writer.appendItem(chunkItem{kind: itemEnd, key: e.end})
 	}
-	e.exportedBytes += writer.countBytes()
+	e.exportedBytes += writer.countBytes() + bytesPerSkip*writer.skipCount
 	return writer.encoder.Buffer(), done, err
 }
 
@@ -111,12 +111,15 @@ func (e *Exporter) startStream(writer *chunkWriter) error {
 	return nil
 }
 
+func (e *Exporter) mayLackDeletions() bool {
+	return e.header.horizons.Deletion >= max(e.request.Since, 1)
+}
+
 func (e *Exporter) planKeyLists() {
-	deletion := e.header.horizons.Deletion
-	if deletion == 0 || deletion < e.request.Since {
+	if !e.mayLackDeletions() {
 		return
 	}
-	e.header.listedBelow = min(deletion, e.source.Threshold)
+	e.header.listedBelow = min(e.header.horizons.Deletion, e.source.Threshold)
 	spans := kv.MakeSpanSet(e.selectExportedParts(e.source.Spans)).RemoveSpans(e.source.IncompleteSpans)
 	if !e.request.ListsKeys {
 		e.header.unlistedSpans = spans.ListSpans()

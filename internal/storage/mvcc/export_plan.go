@@ -26,7 +26,7 @@ func (e *Exporter) planSteps() error {
 	s, horizons, since := e.store, e.header.horizons, e.request.Since
 	e.end = e.request.Keys.Upper
 	e.addRowStep(rowcodec.Bounds{Lower: rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(max(since, horizons.Outcome)), nil), Upper: rowcodec.AllOutcomes.Upper})
-	remainingBytes := uint64(e.request.MaxBytes)
+	remainingBytes := uint64(max(e.request.MaxBytes, 1))
 	for _, keys := range rowcodec.MakeVersionBounds(e.source.Spans) {
 		if keys = keys.Intersect(e.request.Keys); keys.IsEmpty() {
 			continue
@@ -55,10 +55,13 @@ func (e *Exporter) addRowStep(keys rowcodec.Bounds) {
 }
 
 // limitSpan returns the start of keys up to the first bound of a table at which it has maxBytes, and its estimated size.
+// That is zero if only exportRows ends the stream.
 func (e *Exporter) limitSpan(keys rowcodec.Bounds, maxBytes uint64) (limited rowcodec.Bounds, byteCount uint64, err error) {
 	layout := e.view.tables.layout
-	if layout.byteCount < min(maxBytes, uint64(e.request.MinTableBytes)) {
-		return keys, 0, nil // A small store can have thousands of spans.
+	// A small store can have thousands of spans, and the size of a span says nothing about its recent rows.
+	isSparse := e.request.Since > 0 && (!e.request.ListsKeys || !e.mayLackDeletions())
+	if isSparse || layout.byteCount < min(maxBytes, uint64(e.request.MinTableBytes)) {
+		return keys, 0, nil
 	}
 	limited = keys
 	byteCount, err = e.store.sampleVersionBytes(keys)
