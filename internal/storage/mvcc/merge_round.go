@@ -58,7 +58,11 @@ func (l *tableLayout) limitBounds(source tier, keys rowcodec.Bounds, maxBytes fl
 }
 
 // conflictsWith is also true for equal keys in different tiers, because one merge may write to the other's source.
+// Any merge may write the row of the horizons, which a merge of the metadata would excise without having read it.
 func (p plannedMerge) conflictsWith(other plannedMerge) bool {
+	if p.sectionIndex == metadataSection || other.sectionIndex == metadataSection {
+		return true
+	}
 	locks := &p.step.ingestionLocks
 	return locks.selectLock(p.step.source, p.keys) == locks.selectLock(other.step.source, other.keys) || !p.keys.Intersect(other.keys).IsEmpty()
 }

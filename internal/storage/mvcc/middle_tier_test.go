@@ -164,13 +164,17 @@ func TestMergesOfDifferentTiersAndKeysRunAtTheSameTime(t *testing.T) {
 		requireNoError(t, store.Flush())
 		mergeAllKeys(t, store, upperTier, write.target)
 	}
+	// The merge of a middle tier may write the horizons, so none of the metadata runs beside it.
+	round, err := store.planRound(store.getLayout(), []int{upperSection + 1, metadataSection}, maxConcurrentMergeCount)
+	requireNoError(t, err)
+	requireEqual(t, "merge_count with the metadata", len(round), 1)
 	creations.Add(2)
 	isMerging.Store(true)
 	merged, _, err := store.mergeSections(store.getLayout(), []int{upperSection + 1, upperSection + 2, upperSection, metadataSection}, maxConcurrentMergeCount)
 	isMerging.Store(false)
 	requireNoError(t, err)
 	slices.Sort(merged)
-	// The second middle tier has the keys of the first, and the metadata has the lock of the upper tier.
+	// The second middle tier has the keys of the first, and the metadata is merged alone.
 	requireEqual(t, "merged_sections", merged, []int{upperSection, upperSection + 1})
 	requireEqual(t, "version_count", countVersions(t, session), 4)
 }
@@ -194,6 +198,9 @@ func TestConcurrentRoundsLoseNoRowAndRestoreNoClearedOne(t *testing.T) {
 		layout := store.getLayout()
 		sources := slices.DeleteFunc([]int{upperSection, upperSection + 1, upperSection + 2, upperSection + 3, lowerSection, metadataSection},
 			func(index int) bool { return layout.sections[index].depth == 0 })
+		if store.isSectionNearBacklog(layout, metadataSection) {
+			sources = []int{metadataSection} // It runs only as the first of a round.
+		}
 		merged, _, err := store.mergeSections(layout, sources, maxConcurrentMergeCount)
 		_ = store.latch.RecordError(err)
 		if len(merged) > 1 {
