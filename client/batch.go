@@ -89,7 +89,9 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	// The buffer is released before the wait, so the next call finds it in this core's cache.
 	buffer := convertOperations(operations)
 	db.fillOptions(&buffer.options, state.priority)
-	call, err := connection.queueCallUntil(buffer.buildBatchRequest(commit.id, countMicrosecondsUntil(deadline)), sendDeadline)
+	request := buffer.buildBatchRequest(commit.id, countMicrosecondsUntil(deadline))
+	request.IsBackground = isBackground(ctx)
+	call, err := connection.queueCallUntil(request, sendDeadline)
 	buffer.release()
 	if err != nil {
 		return CommitResult{}, err

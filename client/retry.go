@@ -228,6 +228,7 @@ const firstReadAttemptTimeout = 2 * time.Second
 // have a deadline.
 func (db *DB) sendIdempotent(ctx context.Context, state attemptState, request *parakvv1.Request) (response *parakvv1.Response, err error) {
 	state.deadline, _ = ctx.Deadline()
+	request.IsBackground = isBackground(ctx)
 	err = db.runAttempts(ctx, &state, func() error {
 		connection, err := state.pickConnection(ctx, db.pool)
 		if err != nil {

@@ -148,6 +148,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config) {
 	flags.DurationVar(&config.FeedDelay, "feed-delay", 0, "with --feed, start the consumer this far behind, and measure its catch-up")
 	flags.DurationVar(&config.ExpireAfter, "expire-after", 0, "set expiry rules of this age for the run's own rows; implies --key-layout text")
 	flags.StringSliceVar(&config.ExpireTables, "expire-tables", config.ExpireTables, "what --expire-after deletes: request (the idempotency keys), audit or fee")
+	flags.IntVar(&config.ScanCount, "scans", 0, "concurrent scans of all keys, repeated without a pause during the load")
 	flags.BoolVar(&config.Audit, "audit", false, "read all balances from snapshots repeatedly during the load")
 	flags.StringVar((*string)(&config.CommitProtocol), "commit-protocol", string(config.CommitProtocol), "parallel or two-round")
 	flags.StringVar(&config.Zone, "zone", "", "put all clients in this zone (default: spread them over the zones)")

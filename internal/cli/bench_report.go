@@ -50,6 +50,9 @@ func printBenchResult(output io.Writer, result benchResult) error {
 	if result.ReturnBalances {
 		fmt.Fprintf(table, "Returned balances\t%d checked, %d unknown\n", result.ReturnedBalanceCount, result.UnknownBalanceCount)
 	}
+	if result.ScanCount > 0 {
+		fmt.Fprintf(table, "Full scans\t%.0f rows/s\n", result.ScannedRowsPerSecond)
+	}
 	if result.Audit {
 		fmt.Fprintf(table, "Audit\tp50 %.0f ms, p99 %.0f ms; opening its snapshot p50 %.2f ms, p99 %.2f ms\n",
 			result.AuditP50MS, result.AuditP99MS, result.AuditOpenP50MS, result.AuditOpenP99MS)

@@ -37,7 +37,7 @@ func newScanCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for row, err := range reader.Scan(ctx, span, options) {
+			for row, err := range reader.Scan(client.MarkBackground(ctx), span, options) {
 				if err != nil {
 					return err
 				}

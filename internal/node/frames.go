@@ -120,6 +120,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 		QueueDelay: uint64(r.queueDelay), Queueing: uint64(r.pacing.GetQueueing()),
 		DirectoryVersion: d.Version, RestoreState: d.Maintenance.GetRestoreState(),
 		HistoryID: d.GetHistoryID(d.Version), AbandonedNodeCount: n.abandonedNodeCount.Load(),
+		Bulk:    r.loop.context.Bulk.MakeReport(r.now),
 		BatchAt: tracing.MakeInstant(r.now), SentAt: tracing.MakeInstant(n.environment.ReadMonotonic()),
 	}
 	header.Code(&frame.Codec)

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bulkshare"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/tracing"
@@ -29,6 +30,7 @@ type envelopeSource struct {
 	// The other fields are from the header of the frame.
 	queueDelay, queueing time.Duration
 	clock                hlc.Timestamp
+	bulk                 bulkshare.Report
 }
 
 // resetQueues returns an empty inbox that reuses the memory.
@@ -67,6 +69,7 @@ func (l *loop) postEnvelopes(from kv.NodeID, header *wire.FrameHeader, delivery 
 	source.end = len(l.inbox.envelopes)
 	if header != nil {
 		source.queueDelay, source.queueing, source.clock = time.Duration(header.QueueDelay), time.Duration(header.Queueing), header.Clock
+		source.bulk = header.Bulk
 	}
 	l.inbox.sources = append(l.inbox.sources, source)
 	l.unlockAndWake()

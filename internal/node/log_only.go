@@ -39,7 +39,7 @@ func (c *controlLoop) replaceLogOnlyNodeIfApproved() {
 			n.exitDeadline.Store(0)
 		case exitDeadline == 0:
 			n.exitDeadline.Store(int64(now + maxExitDelay))
-		case n.requestBudgets.requests.GetUsedBytes() == 0 || now >= exitDeadline:
+		case n.requestBudget.GetUsedBytes() == 0 || now >= exitDeadline:
 			n.reportDataLoss(&ReplacementError{NodeID: n.id, Directory: n.GetDirectory()})
 		}
 	})

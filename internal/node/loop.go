@@ -132,6 +132,7 @@ func (l *loop) handleEvents(now time.Duration) {
 	for _, source := range batch.sources {
 		if source.node != l.node.id {
 			l.context.Pacing.ObserveFrame(now, source.node, tracing.MakeInstant(now).GetTimeSince(source.delivery.ArrivedAt), source.queueing)
+			l.context.Bulk.ObserveReport(now, source.bulk)
 		}
 		l.hasHandledResponse, l.hasHandledBatch = false, false
 		l.handleEnvelopes(source.node, source.delivery, batch.envelopes[source.start:source.end])

@@ -49,11 +49,11 @@ type Node struct {
 	// abandonedNodeCount is the length of liveness.ListAbandonedNodes.
 	abandonedNodeCount atomic.Uint64
 	// exitDeadline is the monotonic time at which a log-only node stops waiting for its requests, or zero.
-	exitDeadline   atomic.Int64
-	sendFilter     atomic.Pointer[SendFilter]
-	requestBudgets *requestBudgets
-	memoryBudget   *budget.Budget
-	requestSerial  atomic.Uint64
+	exitDeadline  atomic.Int64
+	sendFilter    atomic.Pointer[SendFilter]
+	requestBudget *budget.Budget
+	memoryBudget  *budget.Budget
+	requestSerial atomic.Uint64
 }
 
 func (n *Node) getShard(group kv.GroupID) *shard {

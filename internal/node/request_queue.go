@@ -97,6 +97,15 @@ func (s *shard) admitRequest(submission *Submission) {
 	switch {
 	case submission.Rejection != nil:
 		s.rejectRequest(submission, submission.Rejection)
+	case isBackgroundRequest(request):
+		s.queueBackgroundRequest(submission)
+	default:
+		s.startOrQueueRequest(submission)
+	}
+}
+
+func (s *shard) startOrQueueRequest(submission *Submission) {
+	switch q, request := &s.requests, submission.Request; {
 	case ReleasesLocks(request):
 		q.controller.ForceStart()
 		s.startRequest(submission)
@@ -141,6 +150,7 @@ func (s *shard) startRequest(submission *Submission) {
 		s.rejectRequest(submission, newRestoreError(restoreID, request.RestoreId))
 		return
 	}
+	s.countCommit(submission)
 	s.coordinator.Submit(submission.Request, submission.RequestBytes, submission.transactionID, submission.Stream, submission.deadline, submission)
 }
 
@@ -159,6 +169,9 @@ func (s *shard) rejectRequest(submission *Submission, failure *parakvv1.Error) {
 // dequeueRequest starts a request and its later steps, or rejects them all if failure is set.
 func (s *shard) dequeueRequest(submission *Submission, failure *parakvv1.Error) {
 	s.context.Metrics.Observe(metrics.StageAdmission, s.context.Now-submission.submittedAt)
+	if !submission.Request.IsBackground {
+		s.context.Bulk.ObserveBacklog(s.context.Now)
+	}
 	var laterSteps []*Submission
 	if submission.Request.GetStep() != nil {
 		laterSteps = s.requests.laterSteps[string(submission.transactionID)]

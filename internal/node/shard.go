@@ -25,12 +25,11 @@ type shard struct {
 	forwarder      *forwarding.Forwarder
 	resolver       *recovery.Resolver
 	requests       requestQueue
-	bulkReads      []wire.Envelope
 	outageReporter outageReporter
 	deltaUsage     deltaUsage
-	// hasServedBulkRead is set once a bulk read of this batch of events has skipped the queue.
-	hasServedBulkRead, isPausedRequestNext bool
-	nextTickAt                             time.Duration
+	// hasServedBulkRequest is set once a bulk request of this batch of events has skipped the queue.
+	hasServedBulkRequest bool
+	nextTickAt           time.Duration
 	// restoreState is that of the latest directory that observe has seen.
 	restoreState uint64
 }
@@ -110,7 +109,7 @@ func (s *shard) handle(envelope *wire.Envelope) {
 }
 
 func (s *shard) deliverToHost(envelope *wire.Envelope) {
-	if !s.queueBulkRead(envelope) {
+	if !s.queueBulkRequest(envelope) {
 		s.host.Handle(envelope)
 	}
 }
@@ -128,6 +127,7 @@ func (s *shard) tick() {
 	}
 	s.coordinator.RunDueTimers()
 	s.startQueuedRequests()
+	s.coordinator.StartWaitingReads()
 	s.coordinator.SendDuePieces()
 }
 
@@ -138,17 +138,17 @@ func (s *shard) flush() {
 
 func (s *shard) finishBatch() time.Duration {
 	s.host.ApplyEntries()
-	s.serveBulkReads()
+	s.runBulkTasks()
 	s.flush()
 	s.host.CommitWrites()
 	s.coordinator.RecycleTransactions()
-	dueAt := min(s.resolver.GetNextSendTime(), s.coordinator.GetNextPieceTime(), s.coordinator.GetNextTimerTime())
+	dueAt := min(s.resolver.GetNextSendTime(), s.coordinator.GetNextPieceTime(), s.coordinator.GetNextTimerTime(), s.context.Bulk.GetNextRunTime())
 	return min(s.host.LimitToFollowerWait(s.host.LimitToApplyTime(s.getNextTickTime())), dueAt)
 }
 
 func (s *shard) getNextTickTime() time.Duration {
 	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
-	case s.hasBulkWork() || s.requests.controller.CanStartNext():
+	case s.coordinator.HasStartableRead() || s.requests.controller.CanStartNext():
 		return s.context.Now
 	case isPaced:
 		return min(flushAt, s.nextTickAt)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
@@ -33,9 +35,9 @@ type Submission struct {
 	isForwarded bool
 	// shard is nil for a request that no loop has to see.
 	shard *shard
-	// budgets is set while load counts against them.
-	budgets                           *requestBudgets
-	load                              requestLoad
+	// budget is set while budgetBytes count against it.
+	budget                            *budget.Budget
+	budgetBytes                       int
 	isStarted, isWaiting, hasResponse bool
 	transactionID                     []byte
 	submittedAt, deadline             time.Duration
@@ -65,7 +67,7 @@ func (n *Node) SubmitAll(submissions []*Submission, preferredLoop int) {
 func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Duration) {
 	timeout := coordinator.GetTimeout(s.Request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
 	s.shard, s.submittedAt, s.deadline = nil, now, now+timeout
-	s.load, s.transactionID = estimateLoad(s.Request, s.RequestBytes), s.Request.GetTransactionID()
+	s.budgetBytes, s.transactionID = estimateRequestBytes(s.Request, s.RequestBytes), s.Request.GetTransactionID()
 	if s.Rejection == nil {
 		s.Rejection = n.checkSubmission(s)
 	}
@@ -77,7 +79,7 @@ func (n *Node) startSubmission(s *Submission, preferredLoop int, now time.Durati
 	switch nonce, found := parakvv1.ReadNonce(s.transactionID); {
 	case found:
 		s.shard = n.getCoordinatorShard(nonce)
-	case preferredLoop != AnyLoop && s.Request.GetGet() != nil && s.load.bulkReadBytes == 0:
+	case preferredLoop != AnyLoop && s.Request.GetGet() != nil && countReadKeys(s.Request) <= limits.SmallReadKeyCount:
 		s.shard = n.shards[preferredLoop]
 	default:
 		s.shard = n.getCoordinatorShard(n.requestSerial.Add(1))
@@ -97,20 +99,20 @@ func (n *Node) checkSubmission(s *Submission) *parakvv1.Error {
 	}
 	if n.isExiting() {
 		// The exit also waits for this rejection, which may be queued on a loop.
-		s.budgets = n.requestBudgets
-		s.budgets.addLoad(s.load, 1)
+		s.budget = n.requestBudget
+		s.budget.Add(s.budgetBytes)
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node %d is replacing its corrupt store; use another node", n.id)
 	}
 	if failure := cmp.Or(n.checkRestoreState(s.Request), n.rejectIfDraining(s.Request)); failure != nil {
 		return failure
 	}
 	if continuesTransaction(s.Request) {
-		n.requestBudgets.addLoad(s.load, 1)
-	} else if failure := n.requestBudgets.reserveLoad(s.load); failure != nil {
+		n.requestBudget.Add(s.budgetBytes)
+	} else if failure := reserveRequestBytes(n.requestBudget, s.budgetBytes); failure != nil {
 		n.config.Metrics.Count(metrics.RequestShed)
 		return failure
 	}
-	s.budgets = n.requestBudgets
+	s.budget = n.requestBudget
 	return nil
 }
 
@@ -127,8 +129,8 @@ func (s *Submission) Respond(response *parakvv1.Response) {
 			response = replace(s.Request, response)
 		}
 	}
-	if s.budgets != nil {
-		s.budgets.addLoad(s.load, -1)
+	if s.budget != nil {
+		s.budget.Add(-s.budgetBytes)
 	}
 	response.RequestId = s.Request.RequestId
 	s.Caller.Respond(response)

@@ -2099,6 +2099,9 @@ type Request struct {
 	//	*Request_GetOutcome
 	//	*Request_Step
 	Body isRequest_Body `protobuf_oneof:"body"`
+	// Background work yields to the commits of other requests, and is refused as OVERLOADED once
+	// that has taken half of its timeout. It has no effect on a step or get_outcome.
+	IsBackground bool `protobuf:"varint,9,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// Set only by a restore; see Bulk.SetRestore.
 	RestoreId     uint64 `protobuf:"fixed64,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2208,6 +2211,13 @@ func (x *Request) GetStep() *TransactionStep {
 		}
 	}
 	return nil
+}
+
+func (x *Request) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 func (x *Request) GetRestoreId() uint64 {
@@ -3042,7 +3052,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x03get\x18\x02 \x01(\v2\x16.parakv.v1.GetResponseH\x00R\x03get\x12-\n" +
 	"\x04scan\x18\x03 \x01(\v2\x17.parakv.v1.ScanResponseH\x00R\x04scan\x123\n" +
 	"\x06commit\x18\x04 \x01(\v2\x19.parakv.v1.CommitResponseH\x00R\x06commitB\b\n" +
-	"\x06result\"\xd9\x03\n" +
+	"\x06result\"\xfe\x03\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +
@@ -3053,7 +3063,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\ropen_snapshot\x18\x06 \x01(\v2\x1e.parakv.v1.OpenSnapshotRequestH\x00R\fopenSnapshot\x12?\n" +
 	"\vget_outcome\x18\a \x01(\v2\x1c.parakv.v1.GetOutcomeRequestH\x00R\n" +
 	"getOutcome\x120\n" +
-	"\x04step\x18\b \x01(\v2\x1a.parakv.v1.TransactionStepH\x00R\x04step\x12\x1d\n" +
+	"\x04step\x18\b \x01(\v2\x1a.parakv.v1.TransactionStepH\x00R\x04step\x12#\n" +
+	"\ris_background\x18\t \x01(\bR\fisBackground\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x0f \x01(\x06R\trestoreIdB\x06\n" +
 	"\x04body\"\xba\x03\n" +

@@ -1665,6 +1665,16 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.TimeoutMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMicroseconds))
 		i--
@@ -3098,6 +3108,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.IsBackground {
+		n += 2
 	}
 	if m.RestoreId != 0 {
 		n += 9
@@ -7362,6 +7375,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_Step{Step: v}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
@@ -12731,6 +12764,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Request_Step{Step: v}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)

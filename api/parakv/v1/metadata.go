@@ -13,6 +13,9 @@ const (
 	MaxClientNameBytes    = 128
 )
 
+// BackgroundMetadataKey is optional gRPC metadata of a unary call. The value "true" sets its Request.IsBackground.
+const BackgroundMetadataKey = "parakv-background"
+
 // RelayAddressMetadataKey is optional gRPC metadata with the registered address of a member, to which the node passes
 // the call. It applies to KeyValue.GetCluster and to the services Monitoring, Tracing and Transactions.
 const RelayAddressMetadataKey = "parakv-relay-address"

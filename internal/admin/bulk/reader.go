@@ -59,7 +59,7 @@ func (c *Cluster) readPage(ctx context.Context, snapshot *client.Snapshot, span 
 	for isFirst := true; isFirst || (len(result.Rows) == 0 && len(result.NextPageToken) > 0); isFirst = false {
 		options := client.ScanOptions{Limit: maxRowCount, PageToken: result.NextPageToken}
 		if err := c.sendRequest(ctx, func() (err error) {
-			result, err = snapshot.ScanPage(ctx, client.Span(span), options)
+			result, err = snapshot.ScanPage(client.MarkBackground(ctx), client.Span(span), options)
 			return err
 		}); err != nil {
 			return Page{}, err

@@ -131,7 +131,7 @@ func (w *Writer) writeBatch(ctx context.Context, b batch) error {
 
 func (w *Writer) commitOperations(ctx context.Context, operations []client.Operation) error {
 	return w.Cluster.sendRequest(ctx, func() error {
-		_, err := w.Cluster.DB.CommitBatch(ctx, operations...)
+		_, err := w.Cluster.DB.CommitBatch(client.MarkBackground(ctx), operations...)
 		return err
 	})
 }

@@ -69,3 +69,6 @@ const (
 	// This conversion does not compile if they exceed MaxPrepareBytes.
 	_ = uint(MaxPrepareBytes - maxOperationBytes - maxReadSetBytes - maxHeaderBytes)
 )
+
+// SmallReadKeyCount keys or spans cost a leaseholder about as much as a transfer. It serves more in turns.
+const SmallReadKeyCount = 32

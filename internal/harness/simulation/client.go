@@ -198,7 +198,7 @@ func (c *client) commitBatchWithTimeout(operations []history.Operation, timeout 
 		a.Operations = append(a.Operations, c.createMarker())
 	}
 	batch := &parakvv1.CommitBatchRequest{Operations: encodeOperations(a.Operations), TransactionId: a.id, Options: c.sampleOptions()}
-	request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}
+	request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}, IsBackground: c.random.sampleChance(backgroundChance)}
 	call := c.submitRequest(host, timeout, request)
 	c.startConcurrentQuery(a)
 	response := c.awaitCall(call)

@@ -58,10 +58,13 @@ func (c *client) readSnapshot() {
 	}
 }
 
+// backgroundChance is the share of reads and batches that are marked as background work.
+const backgroundChance = 0.1
+
 // executeGet reports whether the read succeeded.
 func (c *client) executeGet(a *attempt, keys []string, options readOptions) bool {
 	request := &parakvv1.GetRequest{Keys: encodeKeys(keys), ReadTimestamp: options.timestamp}
-	response := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Get{Get: request}}).GetGet()
+	response := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Get{Get: request}, IsBackground: c.random.sampleChance(backgroundChance)}).GetGet()
 	if response != nil {
 		c.recordGet(a, options, keys, response)
 	}
@@ -73,7 +76,7 @@ func (c *client) executeGet(a *attempt, keys []string, options readOptions) bool
 func (c *client) scanPages(a *attempt, scan history.Scan, limit uint32, options readOptions) bool {
 	request := &parakvv1.ScanRequest{Span: encodeSpan(scan), Reverse: scan.Reverse, Limit: limit, ReadTimestamp: options.timestamp, IsLimitFinal: c.random.sampleChance(0.3)}
 	for range maxPageCount {
-		page := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: request}}).GetScan()
+		page := c.sendRequest(c.sampleTimeout(), &parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: request}, IsBackground: c.random.sampleChance(backgroundChance)}).GetScan()
 		if page == nil {
 			return false
 		}

@@ -28,7 +28,7 @@ func (r *run) auditBalances(ctx context.Context, db *client.DB, recordLatency fu
 	}
 	recordLatency(latencyAuditOpen)
 	result := auditSnapshot{timestamp: snapshot.GetTimestamp()}
-	err = readBalances(ctx, snapshot, func(owner account, row client.Row) {
+	err = readBalances(client.MarkBackground(ctx), snapshot, func(owner account, row client.Row) {
 		balance, err := parseBalance(owner, row)
 		if err != nil {
 			r.violations.addViolation("the snapshot at timestamp=%d: %v", result.timestamp, err)

@@ -75,6 +75,8 @@ type Config struct {
 	// RepeatsPerTransfer is the share of committed transfers that are sent again after their response.
 	RepeatsPerTransfer float64 `json:"repeats_per_transfer"`
 	Audit              bool    `json:"audit"`
+	// ScanCount is the number of concurrent scans of all keys.
+	ScanCount int `json:"scans"`
 	// Feed adds a consumer of the change feed, which starts FeedDelay after the load.
 	Feed           bool           `json:"feed"`
 	FeedDelay      time.Duration  `json:"-"`
@@ -160,6 +162,7 @@ func (c *Config) Validate() error {
 		CheckBounds("accounts", c.AccountCount, 2, maxAccountCount),
 		CheckBounds("fee-accounts", c.FeeAccountCount, 0, maxAccountCount),
 		CheckBounds("preload-bytes", c.PreloadBytes, 0, maxPreloadBytes),
+		CheckBounds("scans", c.ScanCount, 0, maxScanCount),
 		CheckBounds("skew", c.Skew, 0, maxSkew),
 		CheckBounds("reads-per-transfer", c.ReadsPerTransfer, 0, maxReadsPerTransfer),
 		CheckBounds("statements-per-transfer", c.StatementsPerTransfer, 0, maxReadsPerTransfer),

@@ -56,6 +56,7 @@ func (r *Report) addTotals(other *Report) {
 	r.GeneratorCPUMicrosecondsPerTransfer += other.GeneratorCPUMicrosecondsPerTransfer * other.CommittedPerSecond
 	r.GeneratorShedCount += other.GeneratorShedCount
 	r.WarmupAmbiguousCount += other.WarmupAmbiguousCount
+	r.ScannedRowsPerSecond += other.ScannedRowsPerSecond
 	r.RetryCount += other.RetryCount
 	r.ReadCount += other.ReadCount
 	r.FailedReadCount += other.FailedReadCount

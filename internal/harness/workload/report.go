@@ -49,6 +49,7 @@ type Report struct {
 	AuditOpenP99MS        float64 `json:"audit_open_p99_ms"`
 	AuditP50MS            float64 `json:"audit_p50_ms"`
 	AuditP99MS            float64 `json:"audit_p99_ms"`
+	ScannedRowsPerSecond  float64 `json:"scanned_rows_per_second"`
 	FeedLagP50MS          float64 `json:"feed_lag_p50_ms"`
 	FeedLagP99MS          float64 `json:"feed_lag_p99_ms"`
 	FeedTransferCount     int     `json:"feed_transfer_count"`

@@ -280,8 +280,16 @@ func (r *run) runLoadWithAudit(ctx context.Context, report *Report) error {
 			return err
 		})
 	}
+	var scannedRowCount atomic.Int64
+	isMeasured := func() bool { return time.Since(origin) >= 0 && time.Since(origin) < r.config.Duration }
+	for sequence := range uint64(r.config.ScanCount) {
+		group.Go(func() error {
+			return repeatFullScans(groupContext, r.clients.getClient(sequence), &isLoadOver, isMeasured, &scannedRowCount)
+		})
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	report.ScannedRowsPerSecond = float64(scannedRowCount.Load()) / r.config.Duration.Seconds()
 	return report.addMeasurements(recorder, usage)
 }

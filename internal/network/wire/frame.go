@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bulkshare"
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -20,10 +21,6 @@ func (id CallID) GetLoop() int { return int(id & 0xff) }
 
 // RestoreStageShift is the position of the top two bits of a CallID. They are the directory.RestoreStage that the caller knew at the start of the call.
 const RestoreStageShift = 62
-
-// ReadQueueCallFlag is set in the CallID of a Read whose router repeats it after a refusal. Earlier releases,
-// which fail such a read, never set it: it would be the top bit of their index of outstanding calls.
-const ReadQueueCallFlag CallID = 1 << 31
 
 // GetRestoreStage returns the bits at RestoreStageShift.
 func (id CallID) GetRestoreStage() uint8 { return uint8(id >> RestoreStageShift) }
@@ -80,7 +77,7 @@ func (e *Envelope) DecodeAddress(data []byte) (kind Kind, body []byte, byteCount
 }
 
 // FrameHeaderBytes is the size of an encoded FrameHeader.
-const FrameHeaderBytes = 88
+const FrameHeaderBytes = 90
 
 // FrameHeader precedes the envelopes of a frame and describes the sender.
 type FrameHeader struct {
@@ -102,6 +99,8 @@ type FrameHeader struct {
 	HistoryID uint64
 	// AbandonedNodeCount is the number of abandoned nodes that the sender knows.
 	AbandonedNodeCount uint64
+	// Bulk tells how much bulk work must yield to commits.
+	Bulk bulkshare.Report
 	// BatchAt and SentAt are as in tracing.Delivery.
 	BatchAt, SentAt tracing.Instant
 }
@@ -118,6 +117,8 @@ func (h *FrameHeader) Code(c *codec.Codec) {
 	codec.Fixed(c, &h.RestoreState)
 	codec.Fixed(c, &h.HistoryID)
 	codec.Fixed(c, &h.AbandonedNodeCount)
+	c.Byte(&h.Bulk.OwnFactor)
+	c.Byte(&h.Bulk.PeerFactor)
 	instants := uint64(h.BatchAt)<<32 | uint64(h.SentAt)
 	codec.Fixed(c, &instants)
 	if c.IsDecoding() {

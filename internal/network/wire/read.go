@@ -37,8 +37,10 @@ type Read struct {
 	PassesOpenWriters bool
 	// Reserve takes in-memory locks on the keys for Reader.
 	Reserve bool
-	// IsBulk is set if the values are probably large. The caller limits the number of such reads in flight.
-	IsBulk bool
+	// IsBulk is set for a read in the bulk lane, and IsBackground if it is also outside a transaction.
+	IsBulk, IsBackground bool
+	// MaxResultBytes is zero, or ends the result once its values have that size, and before any larger value.
+	MaxResultBytes uint32
 	// MaxValueBytes is nil, or has for each key the length to which its value is truncated.
 	MaxValueBytes []uint32
 	// CommittedID is nil, or a transaction that has committed at Timestamp.
@@ -57,13 +59,10 @@ func (m *Read) Code(c *codec.Codec) {
 	m.Witness.Code(c)
 	c.Bool(&m.Reserve)
 	c.Bool(&m.IsBulk)
+	c.Bool(&m.IsBackground)
+	codec.Uint(c, &m.MaxResultBytes)
 	codec.UintSlice(c, &m.MaxValueBytes)
 	codec.Optional(c, &m.CommittedID, (*kv.TransactionID).Code)
-}
-
-// IsRefusable reports whether a large result may be shed in a burst, after which the caller repeats the read with IsBulk.
-func (m *Read) IsRefusable(id CallID) bool {
-	return id&ReadQueueCallFlag != 0 && !m.IsBulk && len(m.MaxValueBytes) == 0
 }
 
 // MakeResult applies MaxValueBytes to versions, which are those of the first keys.
@@ -78,16 +77,17 @@ func (m *Read) MakeResult(versions []kv.Version, validThrough hlc.Timestamp) *Re
 
 // ReadResult responds to a Read.
 type ReadResult struct {
-	// Versions stops early once it fills a piece. It has at least one version unless IsShed is set.
+	// Versions stops early once it fills a piece. It has at least one version unless OmittedValueBytes or QueueKey is set.
 	Versions []kv.Version
+	// OmittedValueBytes is zero, or the size of a later value that exceeds Read.MaxResultBytes.
+	OmittedValueBytes uint32
 	// ValidFrom is a timestamp above which no deletion of the keys was collected.
 	ValidFrom hlc.Timestamp
 	// ValidThrough is a timestamp up to which no other version can appear.
 	ValidThrough hlc.Timestamp
 	// Witness is that of the Read. The caller must confirm it, unless it is none.
 	Witness TermWitness
-	// IsShed means that the leaseholder is overloaded and read nothing. QueueKey is then set if too many transactions wait for it.
-	IsShed   bool
+	// QueueKey is set instead of a result if too many transactions wait for it.
 	QueueKey []byte
 }
 
@@ -98,20 +98,21 @@ func (m *ReadResult) Code(c *codec.Codec) {
 	codec.Fixed(c, &m.ValidFrom)
 	codec.Fixed(c, &m.ValidThrough)
 	m.Witness.Code(c)
-	c.Bool(&m.IsShed)
+	codec.Uint(c, &m.OmittedValueBytes)
 	c.Bytes(&m.QueueKey)
 }
 
-// Scan reads a span within one range. Without MaxRowBytes, it returns at least one row if any exists, or a ResumeKey.
+// Scan reads a span within one range. If any row exists, it returns one, its size or a ResumeKey.
 type Scan struct {
 	Reader      *command.Transaction
 	Span        kv.Span
 	Timestamp   hlc.Timestamp
 	Reverse     bool
 	MaxRowCount uint32
-	MaxBytes    uint32
-	// MaxRowBytes is zero, or at least MaxBytes. The result is then truncated before a larger row, even the first.
-	MaxRowBytes uint32
+	// MaxBytes is zero, or ends the result once its rows have that size, and before any larger row.
+	MaxBytes uint32
+	// IsBackground is as in Read.
+	IsBackground bool
 	// IsFresh asks for ScanResult.NewerTimestamp, after the outcomes of all write locks that are present.
 	IsFresh bool
 	// SkipMicroseconds is the time after which the scan stops passing keys that have no visible row.
@@ -129,15 +130,10 @@ func (m *Scan) Code(c *codec.Codec) {
 	c.Bool(&m.Reverse)
 	codec.Uint(c, &m.MaxRowCount)
 	codec.Uint(c, &m.MaxBytes)
-	codec.Uint(c, &m.MaxRowBytes)
+	c.Bool(&m.IsBackground)
 	c.Bool(&m.IsFresh)
 	codec.Uint(c, &m.SkipMicroseconds)
 	m.RemainingSpan.Code(c)
-}
-
-// IsLimitReached reports whether a result of rowCount rows and byteCount bytes ends the scan.
-func (m *Scan) IsLimitReached(rowCount, byteCount int) bool {
-	return rowCount >= int(m.MaxRowCount) || byteCount >= int(m.MaxBytes)
 }
 
 // Row is an existing key.
@@ -161,8 +157,8 @@ type ScanResult struct {
 	Truncated bool
 	// ResumeKey, if set, is the last key that the scan visited within SkipMicroseconds.
 	ResumeKey []byte
-	// IsShed is as in ReadResult.
-	IsShed bool
+	// OmittedRowBytes is zero, or the size of the next row, which exceeds Scan.MaxBytes.
+	OmittedRowBytes uint32
 	// NewerTimestamp is zero unless the keys up to the last row may have a commit above the scan's timestamp. It is above that commit.
 	NewerTimestamp hlc.Timestamp
 }
@@ -174,7 +170,7 @@ func (m *ScanResult) Code(c *codec.Codec) {
 	c.Bool(&m.Truncated)
 	c.Bytes(&m.ResumeKey)
 	codec.Uint(c, &m.NewerTimestamp)
-	c.Bool(&m.IsShed)
+	codec.Uint(c, &m.OmittedRowBytes)
 }
 
 // Validate checks that reads which are valid through From are valid through To.

@@ -46,11 +46,11 @@ func ValidateResponse(request, response Message) error {
 	case *ReadResult:
 		if read, isRead := request.(*Read); isRead && len(response.Versions) > len(read.Keys) {
 			return fmt.Errorf("version_count=%d exceeds key_count=%d", len(response.Versions), len(read.Keys))
-		} else if isRead && len(response.Versions) == 0 && !response.IsShed {
+		} else if isRead && len(response.Versions) == 0 && response.OmittedValueBytes == 0 && response.QueueKey == nil {
 			return fmt.Errorf("version_count=0 for key_count=%d", len(read.Keys))
 		}
 	case *ScanResult:
-		if scan, isScan := request.(*Scan); response.Truncated && len(response.Rows) == 0 && (!isScan || scan.MaxRowBytes == 0) {
+		if response.Truncated && len(response.Rows) == 0 && response.OmittedRowBytes == 0 {
 			return fmt.Errorf("a truncated scan has row_count=%d", len(response.Rows))
 		}
 	case *PrepareResult:

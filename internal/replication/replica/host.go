@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -94,8 +93,6 @@ type Host struct {
 
 	// isPreloaded is set while a request is handled after its preload.
 	isPreloaded bool
-	// preloadCount counts the requests that startPreload has delayed. Their goroutines read it.
-	preloadCount atomic.Int32
 
 	probe             replicationProbe
 	transferAllowance transferAllowance

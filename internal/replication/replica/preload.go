@@ -11,10 +11,6 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
 )
 
-// Beyond maxUnrefusedPreloadCount preloads of one event loop, a large read is refused before its value is copied.
-// Its caller repeats it in turn. The leaseholder would refuse it too, but the copies of a burst would fill the memory first.
-const maxUnrefusedPreloadCount = 8
-
 // startPreload reports whether the request first reads the disk in the background.
 // It is then handled as if the network had delayed it, so the protocol is unaffected.
 func (h *Host) startPreload(envelope *wire.Envelope, state *groupstate.State) bool {
@@ -28,24 +24,31 @@ func (h *Host) startPreload(envelope *wire.Envelope, state *groupstate.State) bo
 	h.context.Metrics.Count(metrics.RequestPreloaded)
 	preload, delayed := new(planned), *envelope
 	delayed.Body = wire.Retain(delayed.Body)
-	if read, isRead := delayed.Body.(*wire.Read); isRead && read.IsRefusable(delayed.CallID) {
-		pieceBytes := h.context.PieceBytes
+	omittedValueBytes := 0
+	if read, isRead := delayed.Body.(*wire.Read); isRead && read.MaxResultBytes > 0 {
+		// The result would omit the value too, but the copies of a burst would fill the memory first.
 		preload.ShouldCancel = func(valueBytes int) bool {
-			return leaseholder.IsLargeResult(valueBytes, pieceBytes) && h.preloadCount.Load() > maxUnrefusedPreloadCount
+			omittedValueBytes = max(omittedValueBytes, valueBytes)
+			return valueBytes > int(read.MaxResultBytes)
 		}
 	}
-	h.preloadCount.Add(1)
 	delivery := h.context.Delivery
-	h.context.RunInBackground(preload.Run, func() {
-		if h.preloadCount.Add(-1); preload.IsCancelled() {
-			h.context.RespondToAll(&delayed, &wire.ReadResult{IsShed: true})
-			return
-		}
+	handleRequest := func() {
 		h.isPreloaded, h.context.Delivery = true, delivery
 		h.session.UsePreload(preload)
 		h.Handle(&delayed)
 		h.session.UsePreload(nil)
 		h.isPreloaded, h.context.Delivery = false, tracing.Delivery{}
+	}
+	h.context.RunInBackground(preload.Run, func() {
+		switch class, isBulk := leaseholder.ClassifyRequest(delayed.Body); {
+		case preload.IsCancelled():
+			h.context.RespondToAll(&delayed, &wire.ReadResult{OmittedValueBytes: uint32(omittedValueBytes)})
+		case isBulk:
+			h.context.Bulk.AddTask(class, handleRequest)
+		default:
+			handleRequest()
+		}
 	})
 	return true
 }
@@ -76,7 +79,7 @@ func (h *Host) planReads(preload *mvcc.Preload, request wire.Message, state *gro
 			session.Scan(span, request.Timestamp, request.Reverse, func(key []byte, version kv.Version) bool {
 				row := wire.Row{Key: key, Version: version}
 				rowCount, byteCount = rowCount+1, byteCount+row.CountBytes()
-				return !request.IsLimitReached(rowCount, byteCount)
+				return rowCount < int(request.MaxRowCount) && byteCount < int(request.MaxBytes)
 			})
 		})
 	case *wire.Inspect:

@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -53,6 +54,7 @@ func (b *Backend) executeRequest(ctx context.Context, submission *node.Submissio
 		return nil, status.FromContextError(err).Err()
 	}
 	submission.Request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
+	submission.Request.IsBackground = slices.Contains(metadata.ValueFromIncomingContext(ctx, parakvv1.BackgroundMetadataKey), "true")
 	submission.RequestBytes, submission.Connection = submission.Request.SizeVT(), &getConnection(ctx).activity
 	caller := access.GetCaller(ctx)
 	submission.Client, submission.IsFromWriter = identifyClient(ctx), caller.Role >= certs.RoleWriter

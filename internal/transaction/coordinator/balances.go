@@ -114,7 +114,7 @@ func (t *transaction) finishBalanceRead() {
 func (t *transaction) cancelBalanceRead() {
 	if r := t.balanceReader; r != nil {
 		r.calls.Cancel(t.router)
-		r.releaseBytes()
+		r.endRead()
 		t.balanceReader = nil
 	}
 }

@@ -48,7 +48,7 @@ func (c *clockRead) sendShares(shares []spanShare, bound hlc.Timestamp) {
 	for _, share := range shares {
 		request := c.newRequest(share)
 		request.Bound = bound
-		c.sendRequest(share.group, request, func(response wire.Message) {
+		c.sendRequest(share.group, request, nil, func(response wire.Message) {
 			switch response := response.(type) {
 			case *wire.ClockResult:
 				c.handleResult(response)

@@ -56,8 +56,7 @@ type Coordinator struct {
 	timers         []timer
 	// preciseTimers is ordered by dueAt.
 	preciseTimers []timer
-	// heldReadBytes is the sum of reader.heldBytes.
-	heldReadBytes int
+	readBudget
 	conflictLimit conflictLimit
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
@@ -121,9 +120,9 @@ func (c *Coordinator) Submit(request *parakvv1.Request, requestBytes int, transa
 			t.enqueueInOrder(request, stream, s)
 		}
 	case *parakvv1.Request_Get:
-		c.serveGet(body.Get, deadline, caller)
+		c.serveGet(body.Get, c.newClientReader(request, deadline, caller))
 	case *parakvv1.Request_Scan:
-		c.serveScan(body.Scan, deadline, caller)
+		c.serveScan(body.Scan, c.newClientReader(request, deadline, caller))
 	case *parakvv1.Request_OpenSnapshot:
 		c.serveOpenSnapshot(body.OpenSnapshot, deadline, caller)
 	case *parakvv1.Request_GetOutcome:
@@ -270,11 +269,13 @@ func (c *Coordinator) runAfter(delay time.Duration, run func()) {
 }
 
 // IsIdle reports whether Tick has nothing to do.
-func (c *Coordinator) IsIdle() bool { return len(c.transactionOrder) == 0 && len(c.timers) == 0 }
+func (c *Coordinator) IsIdle() bool {
+	return len(c.transactionOrder) == 0 && len(c.timers) == 0 && len(c.waitingReads) == 0
+}
 
 // HasUnfinishedRequests is the opposite of IsIdle, except that it ignores the transactions that only keep their failure for a later step.
 func (c *Coordinator) HasUnfinishedRequests() bool {
-	return len(c.timers) > 0 || slices.ContainsFunc(c.transactionOrder, func(t orderedTransaction) bool {
+	return len(c.timers) > 0 || len(c.waitingReads) > 0 || slices.ContainsFunc(c.transactionOrder, func(t orderedTransaction) bool {
 		return !t.getState().HasEnded() || !t.machine.IsReleased() || len(t.steps) > 0
 	})
 }
@@ -289,6 +290,7 @@ func (c *Coordinator) Tick() {
 			t.tick(clusterTime)
 		}
 	}
+	c.expireWaitingReads()
 	timers := c.timers
 	c.timers = nil
 	for _, pending := range timers {

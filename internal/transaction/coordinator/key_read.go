@@ -15,8 +15,10 @@ import (
 const (
 	// maxShareKeyCount keys take a leaseholder at most about 1 ms.
 	maxShareKeyCount = 256
-	// maxSentRemainderCount bounds what a read fetches beyond its size limit, to about that limit again.
-	maxSentRemainderCount = 16
+	// A share in the bulk lane requests 1/keysPerCreditPiece of a piece for each key, until a value has needed more.
+	keysPerCreditPiece = 512
+	// spareCreditFactor is the credit of a read of unknown size, in bulk results. On an idle loop, any value fits.
+	spareCreditFactor = 2
 )
 
 // keyReadResult is a snapshot that holds at every timestamp from validFrom
@@ -58,9 +60,11 @@ type keyRead struct {
 	done    func(keyReadResult)
 	result  keyReadResult
 	shares  []*keyShare
-	// unsentRemainders are pending, and wait until sentRemainderCount permits them.
-	unsentRemainders                            []*keyShare
-	pendingCount, sentRemainderCount, byteCount int
+	// unsentShares are pending, and wait for a reservation of memory.
+	unsentShares            []*keyShare
+	pendingCount, byteCount int
+	// largestValueBytes is the size of the largest value that a result had, or had no room for.
+	largestValueBytes int
 }
 
 // readKeys reads request.Keys from one snapshot. A fresh read takes the newest
@@ -95,9 +99,7 @@ func (k *keyRead) partitionKeys(keys [][]byte, getPosition func(index int) int) 
 // its bound. A new read would also wait for all locks that were taken while this one waited.
 func (k *keyRead) rerouteShare(moved *keyShare, bound hlc.Timestamp) {
 	k.shares = slices.DeleteFunc(k.shares, func(share *keyShare) bool { return share == moved })
-	if k.pendingCount, k.byteCount = k.pendingCount-1, k.byteCount-moved.byteCount; moved.isRemainder {
-		k.sentRemainderCount--
-	}
+	k.pendingCount, k.byteCount = k.pendingCount-1, k.byteCount-moved.byteCount
 	for _, share := range k.partitionKeys(moved.keys, func(index int) int { return moved.positions[index] }) {
 		share.bound, share.isRemainder = cmp.Or(bound, moved.bound), moved.isRemainder
 		k.shares = append(k.shares, share)
@@ -135,32 +137,65 @@ func (k *keyRead) refreshShares() {
 	}
 }
 
+func (k *keyRead) isBulk(share *keyShare) bool {
+	return k.isBackground || share.isRemainder || len(k.request.Keys) > maxShareKeyCount
+}
+
 func (k *keyRead) readShare(share *keyShare) {
-	if k.pendingCount, share.isPending = k.pendingCount+1, true; share.isRemainder {
-		k.unsentRemainders = append(k.unsentRemainders, share)
-		k.sendRemainders()
-	} else {
+	k.pendingCount, share.isPending = k.pendingCount+1, true
+	if k.hasEnded {
+		return
+	}
+	if !k.isBulk(share) || (len(k.unsentShares) == 0 && k.tryReserve()) {
 		k.sendShare(share)
+		return
+	}
+	k.unsentShares = append(k.unsentShares, share)
+	if len(k.unsentShares) == 1 {
+		k.waitForReservation(k.sendUnsentShares)
 	}
 }
 
-func (k *keyRead) sendRemainders() {
-	for ; len(k.unsentRemainders) > 0 && k.sentRemainderCount < maxSentRemainderCount; k.unsentRemainders = k.unsentRemainders[1:] {
-		k.sentRemainderCount++
-		k.sendShare(k.unsentRemainders[0])
+func (k *keyRead) sendUnsentShares(isReserved bool) {
+	if !isReserved {
+		k.fail(newReadOverloadError())
+		return
 	}
+	for _, share := range k.unsentShares {
+		k.sendShare(share)
+	}
+	k.unsentShares = nil
+}
+
+// chooseResultBytes returns the wire.Read.MaxResultBytes of share, and its credit or nil.
+func (k *keyRead) chooseResultBytes(share *keyShare) (int, *router.Credit) {
+	var byteCount int
+	switch {
+	case k.request.MaxValueBytes != nil:
+		return 0, nil // The values are truncated.
+	case k.isBulk(share):
+		valueBytes := max(k.largestValueBytes, k.context.PieceBytes/keysPerCreditPiece, 1)
+		byteCount = max(min(len(share.keys)*valueBytes, k.router.GetBulkResultBytes()), valueBytes)
+	case k.router.HasSpareCredit():
+		byteCount = spareCreditFactor * k.router.GetBulkResultBytes()
+	default:
+		return k.context.GetSmallResultBytes(), nil
+	}
+	return byteCount, k.makeCredit(byteCount)
 }
 
 func (k *keyRead) sendShare(share *keyShare) {
 	part := k.request
-	part.Keys, part.IsBulk, part.Bound = share.keys, share.isRemainder, share.bound
+	maxBytes, credit := k.chooseResultBytes(share)
+	part.Keys, part.Bound, part.MaxResultBytes = share.keys, share.bound, uint32(maxBytes)
+	part.IsBulk, part.IsBackground = k.isBulk(share), k.isBulk(share) && k.caller != nil
 	if k.request.MaxValueBytes != nil {
 		part.MaxValueBytes = make([]uint32, len(share.positions))
 		for index, position := range share.positions {
 			part.MaxValueBytes[index] = k.request.MaxValueBytes[position]
 		}
 	}
-	call := k.sendRequest(share.group, &part, func(response wire.Message) {
+	call := k.sendRequest(share.group, &part, credit, func(response wire.Message) {
 		switch response := response.(type) {
 		case *wire.ReadResult:
 			k.handleResult(share, response)
@@ -179,8 +214,12 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 	if response.QueueKey != nil {
 		k.fail(newQueueFullError(response.QueueKey))
 		return
-	} else if response.IsShed {
-		k.fail(newReadOverloadError())
+	}
+	k.largestValueBytes = max(k.largestValueBytes, int(response.OmittedValueBytes))
+	if len(response.Versions) == 0 {
+		k.context.Metrics.Count(metrics.ReadRemainderSent)
+		k.pendingCount, share.isRemainder = k.pendingCount-1, true
+		k.readShare(share)
 		return
 	}
 	k.byteCount -= share.byteCount
@@ -189,20 +228,18 @@ func (k *keyRead) handleResult(share *keyShare, response *wire.ReadResult) {
 	for index, version := range response.Versions {
 		k.result.versions[share.positions[index]], k.result.validFrom = version, max(k.result.validFrom, version.Timestamp)
 		share.byteCount += len(share.keys[index]) + len(version.Value)
+		k.largestValueBytes = max(k.largestValueBytes, len(version.Value))
 	}
 	k.byteCount += share.byteCount
+	k.chargeResult(k.isBulk(share), len(response.Versions), share.byteCount)
 	if !k.admitResult(share) {
 		return
-	}
-	if share.isRemainder {
-		k.sentRemainderCount--
 	}
 	for _, remainder := range share.splitKeys(len(response.Versions), true) {
 		k.context.Metrics.Count(metrics.ReadRemainderSent)
 		k.shares = append(k.shares, remainder)
 		k.readShare(remainder)
 	}
-	k.sendRemainders()
 	if k.pendingCount--; k.pendingCount == 0 {
 		k.request.Fresh, k.request.Reserve, k.request.Timestamp = false, false, k.chooseRoundTimestamp()
 		k.startRound()
@@ -237,5 +274,9 @@ func (k *keyRead) admitResult(share *keyShare) bool {
 		k.fail(failure)
 		return false
 	}
-	return k.reserveReadBytes(share.byteCount)
+	if !k.holdRows(share.byteCount) {
+		k.fail(newReadOverloadError())
+		return false
+	}
+	return true
 }

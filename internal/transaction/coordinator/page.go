@@ -25,6 +25,11 @@ type page struct {
 	lastKey []byte
 	// skipDeadline is zero before the first read, and then the monotonic time from which the page may end at a key without a row.
 	skipDeadline time.Duration
+	// endDeadline is the monotonic time from which it ends at any key. isEnding is set while it reads that last key.
+	endDeadline time.Duration
+	isEnding    bool
+	// largestRowBytes is the size of the largest row that a result had no room for.
+	largestRowBytes int
 	// isLimitFinal is set if a page that reaches maxRowCount needs no token.
 	isLimitFinal bool
 	// checksFreshness asks the groups for commits above timestamp. newerTimestamp is zero, or above those.
@@ -95,7 +100,7 @@ func (p *page) needsToken() bool {
 // resetRows empties the page for a read at timestamp.
 func (p *page) resetRows(timestamp hlc.Timestamp, checksFreshness bool) {
 	p.rows, p.byteCount, p.lastKey, p.timestamp, p.checksFreshness, p.newerTimestamp = nil, 0, nil, timestamp, checksFreshness, 0
-	p.skipDeadline = 0
+	p.skipDeadline, p.isEnding = 0, false
 }
 
 func (p *page) getCoveredSpan() kv.Span {

@@ -1,46 +1,146 @@
 package coordinator
 
 import (
+	"slices"
+	"time"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
-	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
-// heldReadLimits bound the rows of one event loop's reads outside transactions that still wait for other groups.
-var heldReadLimits = budget.Limits{SmallBytes: budget.Unlimited, LargeBytes: 128 << 20}
+// A Get or Scan outside a transaction reserves memory for its largest possible response before it reads
+// beyond a small result. So an excess of reads waits with few rows, and none is discarded after it was read.
+
+// maxHeldReadBytes bounds the rows of one event loop's reads outside transactions.
+const maxHeldReadBytes = 128 << 20
+
+// A read that waits for a lock gives up its reservation, so the rows that it has count too.
+var heldReadLimits = budget.Limits{SmallBytes: budget.Unlimited, LargeBytes: maxHeldReadBytes}
+
+// readBudget is the state of one Coordinator.
+type readBudget struct {
+	// heldReadBytes is the sum of reader.heldBytes.
+	heldReadBytes    int
+	reservationCount int
+	// waitingReads may include reads that have ended.
+	waitingReads []waitingRead
+}
+
+type waitingRead struct {
+	reader    *reader
+	expiresAt time.Duration
+	done      func(isReserved bool)
+}
+
+func (b *readBudget) canReserve() bool {
+	return (b.reservationCount+1)*parakvv1.MaxReadBytes <= maxHeldReadBytes
+}
 
 func newReadOverloadError() *parakvv1.Error {
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "too many large reads are in progress; retry, or run fewer at a time")
 }
 
-// reserveReadBytes counts rows until the read ends. It fails the read and returns false
-// if they exceed the budget. One read counts for at most MaxReadBytes, so that a
-// scan, which fetches ahead, never exceeds the budget alone.
-func (r *reader) reserveReadBytes(byteCount int) bool {
+// tryReserve reports whether the read may use the bulk lane now. Otherwise its caller must call waitForReservation.
+func (r *reader) tryReserve() bool {
+	if r.needsReservation && len(r.waitingReads) == 0 && r.canReserve() {
+		r.grantReservation()
+	}
+	return !r.needsReservation
+}
+
+func (r *reader) grantReservation() {
+	r.needsReservation, r.hasReservation = false, true
+	r.reservationCount++
+}
+
+// waitForReservation calls done unless the read ends first. It gives up after half of the remaining time.
+func (r *reader) waitForReservation(done func(isReserved bool)) {
+	r.context.Metrics.Count(metrics.LargeReadQueued)
+	if r.admitWait(r.caller) != nil {
+		done(false)
+		return
+	}
+	r.waitingReads = append(r.waitingReads, waitingRead{reader: r, expiresAt: r.context.Now + (r.deadline-r.context.Now)/2, done: done})
+}
+
+func (r *reader) releaseReservation() {
+	if r.hasReservation {
+		r.needsReservation, r.hasReservation = true, false
+		r.reservationCount--
+	}
+}
+
+// HasStartableRead reports whether StartWaitingReads has work.
+func (c *Coordinator) HasStartableRead() bool { return len(c.waitingReads) > 0 && c.canReserve() }
+
+// StartWaitingReads passes free reservations on, in the order of arrival.
+func (c *Coordinator) StartWaitingReads() {
+	for c.HasStartableRead() {
+		next := c.waitingReads[0]
+		c.waitingReads[0], c.waitingReads = waitingRead{}, c.waitingReads[1:]
+		if !next.reader.hasEnded {
+			next.reader.grantReservation()
+			next.done(true)
+		}
+	}
+}
+
+func (c *Coordinator) expireWaitingReads() {
+	var expired []waitingRead
+	c.waitingReads = slices.DeleteFunc(c.waitingReads, func(read waitingRead) bool {
+		if c.context.Now >= read.expiresAt {
+			expired = append(expired, read)
+		}
+		return c.context.Now >= read.expiresAt
+	})
+	for _, read := range expired {
+		if !read.reader.hasEnded {
+			c.context.Metrics.Count(metrics.RequestShed)
+			read.done(false)
+		}
+	}
+}
+
+// holdRows counts rows until the read ends, and reports whether they fit. One read counts
+// for at most MaxReadBytes, so that a scan, which fetches ahead, stays within its reservation.
+func (r *reader) holdRows(byteCount int) bool {
 	if r.transaction != nil {
 		return true
 	}
 	byteCount = min(byteCount, parakvv1.MaxReadBytes-r.heldBytes)
 	r.heldBytes += byteCount
-	if r.heldReadBytes += byteCount; r.heldReadBytes <= heldReadLimits.GetLimit(r.heldBytes) {
+	r.heldReadBytes += byteCount
+	if r.heldReadBytes <= heldReadLimits.GetLimit(r.heldBytes) || (r.hasReservation && r.heldReadBytes <= 2*maxHeldReadBytes) {
 		return true
 	}
 	r.context.Metrics.Count(metrics.RequestShed)
-	r.fail(newReadOverloadError())
 	return false
 }
 
-func (r *reader) holdRows(rows []wire.Row) bool {
-	byteCount := 0
-	for index := range rows {
-		byteCount += rows[index].CountBytes()
-	}
-	return r.reserveReadBytes(byteCount)
-}
-
-// releaseBytes must precede the response to a read outside a transaction.
-func (r *reader) releaseBytes() {
+func (r *reader) releaseRows() {
 	r.heldReadBytes -= r.heldBytes
 	r.heldBytes = 0
+}
+
+// endRead must precede the response to a read outside a transaction.
+func (r *reader) endRead() {
+	r.releaseRows()
+	r.releaseReservation()
+	r.hasEnded = true
+}
+
+// makeCredit returns the credit of a call whose result has at most byteCount.
+func (r *reader) makeCredit(byteCount int) *router.Credit {
+	r.flow.IsForeground = r.caller == nil
+	return &router.Credit{Flow: &r.flow, Bytes: byteCount}
+}
+
+// chargeResult counts a result toward the loop's share of background work, unless it is small or belongs to a transaction.
+func (r *reader) chargeResult(isBulk bool, rowCount, byteCount int) {
+	if r.caller != nil && (isBulk || byteCount > r.context.GetSmallResultBytes()) {
+		r.context.ChargeBackgroundBytes(rowCount*eventloop.CountPieceBytes(nil, nil) + byteCount)
+	}
 }

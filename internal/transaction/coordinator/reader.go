@@ -30,6 +30,12 @@ type reader struct {
 	restart func()
 	// heldBytes counts the rows that a read outside a transaction has received.
 	heldBytes int
+	// caller is nil unless the read is a client's Get or Scan outside a transaction. isBackground is that request's mark.
+	caller       Caller
+	isBackground bool
+	// needsReservation is set while such a read has no reservation of memory, and hasReservation while it has one.
+	needsReservation, hasReservation, hasEnded bool
+	flow                                       router.BulkFlow
 	// confirming is the transaction whose failed condition the read confirms, or nil. The rows count against its budget.
 	confirming *transaction
 }
@@ -51,24 +57,19 @@ func (r *reader) newExpiredError(expired *wire.HistoryExpired) *parakvv1.Error {
 
 // startCall passes a response of type R to handle, and fails the read if there is none.
 func startCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R)) *router.Call {
-	return startFallibleCall(r, group, request, handle, r.fail)
-}
-
-// startFallibleCall is startCall for a caller that handles the failure.
-func startFallibleCall[R wire.Message](r *reader, group kv.GroupID, request wire.Message, handle func(R), fail func(*parakvv1.Error)) *router.Call {
-	return r.sendRequest(group, request, func(response wire.Message) {
+	return r.sendRequest(group, request, nil, func(response wire.Message) {
 		if result, hasResponse := response.(R); hasResponse {
 			handle(result)
 		} else if _, isMoved := response.(*router.Moved); isMoved {
 			r.restartRead()
 		} else {
-			fail(r.newReadError(group, response))
+			r.fail(r.newReadError(group, response))
 		}
 	})
 }
 
-func (r *reader) sendRequest(group kv.GroupID, request wire.Message, handle router.Handler) *router.Call {
-	call := &router.Call{Group: group, Request: request, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: handle}
+func (r *reader) sendRequest(group kv.GroupID, request wire.Message, credit *router.Credit, handle router.Handler) *router.Call {
+	call := &router.Call{Group: group, Request: request, Credit: credit, Deadline: r.deadline, OnWaiting: r.onWaiting, Handle: handle}
 	r.calls.Start(r.router, call)
 	return call
 }
@@ -77,6 +78,9 @@ func (r *reader) sendRequest(group kv.GroupID, request wire.Message, handle rout
 func (r *reader) newReadError(group kv.GroupID, response wire.Message) *parakvv1.Error {
 	if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
 		return r.newExpiredError(expired)
+	}
+	if _, isShed := response.(*router.Shed); isShed {
+		return newReadOverloadError()
 	}
 	if r.transaction != nil && r.router.IsCutOff(group) {
 		r.markGroupUnreachable(r.transaction.ID)

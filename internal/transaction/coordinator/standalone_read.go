@@ -16,14 +16,22 @@ const expiryConfirmationTimeout = time.Second
 func (c *Coordinator) newStandaloneReader(deadline time.Duration, caller Caller) *reader {
 	r := &reader{Coordinator: c, calls: &router.CallSet{}, deadline: deadline}
 	r.onFailure = func(failure *parakvv1.Error) {
-		r.releaseBytes()
+		r.endRead()
 		Respond(caller.Respond).fail(failure)
 	}
 	r.onWaiting = func() {
+		r.releaseReservation()
 		if failure := c.admitWait(caller); failure != nil {
 			r.fail(failure)
 		}
 	}
+	return r
+}
+
+// newClientReader returns the reader of a Get or Scan outside a transaction.
+func (c *Coordinator) newClientReader(request *parakvv1.Request, deadline time.Duration, caller Caller) *reader {
+	r := c.newStandaloneReader(deadline, caller)
+	r.caller, r.isBackground, r.needsReservation = caller, request.IsBackground, true
 	return r
 }
 
@@ -83,8 +91,8 @@ func newForUpdateError() *parakvv1.Error {
 	return parakvv1.NewError(reasonInvalid, "for_update is set outside a transaction")
 }
 
-func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Duration, caller Caller) {
-	respond := Respond(caller.Respond)
+func (c *Coordinator) serveGet(request *parakvv1.GetRequest, r *reader) {
+	respond := Respond(r.caller.Respond)
 	keys, timestamp := request.GetKeys(), hlc.Timestamp(request.GetReadTimestamp())
 	failure := validateKeys(keys)
 	if request.GetForUpdate() {
@@ -94,7 +102,6 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Durat
 		respond.fail(failure)
 		return
 	}
-	r := c.newStandaloneReader(deadline, caller)
 	r.awaitTimestamp(timestamp, func() {
 		r.readKeys(wire.Read{Keys: keys, Timestamp: timestamp, Fresh: timestamp == 0}, func(result keyReadResult) {
 			response := &parakvv1.GetResponse{Rows: makeRows(len(keys)), ReadTimestamp: uint64(result.validThrough)}
@@ -104,14 +111,14 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, deadline time.Durat
 			for index, key := range keys {
 				setRow(response.Rows[index], key, result.versions[index])
 			}
-			r.releaseBytes()
+			r.endRead()
 			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
 		})
 	})
 }
 
-func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Duration, caller Caller) {
-	respond := Respond(caller.Respond)
+func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, r *reader) {
+	respond := Respond(r.caller.Respond)
 	p, failure := newPage(request)
 	if request.GetForUpdate() {
 		failure = newForUpdateError()
@@ -120,15 +127,14 @@ func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, deadline time.Dur
 		respond.fail(failure)
 		return
 	}
-	r := c.newStandaloneReader(deadline, caller)
 	respondWithPage := func() {
 		c.convertPage(p, func(response *parakvv1.ScanResponse) {
-			r.releaseBytes()
+			r.endRead()
 			respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: response}})
 		})
 	}
 	readSnapshot := func() {
-		r.releaseBytes()
+		r.releaseRows()
 		r.readClocks([]kv.Span{p.span}, func(timestamp hlc.Timestamp) {
 			p.resetRows(timestamp, false)
 			r.fillPage(p, p.span, 1, respondWithPage)

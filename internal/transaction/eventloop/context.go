@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bulkshare"
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -47,6 +48,9 @@ type Context struct {
 	// PieceBytes ends a piece of a large transaction's writes or of a read's result. See CountPieceBytes.
 	PieceBytes int
 
+	// Bulk has the loop's bulk tasks and their share of its time.
+	Bulk bulkshare.Scheduler
+
 	// Pacing is shared with the other loops on the same goroutine.
 	Pacing *pacing.Thread
 
@@ -72,6 +76,19 @@ const DefaultPieceBytes = 512 << 10
 // CountPieceBytes returns what a write or a row counts toward Context.PieceBytes. The
 // constant is the number of bytes whose copies take as long as the work for one key.
 func CountPieceBytes(key, value []byte) int { return 192 + len(key) + len(value) }
+
+// GetSmallResultBytes returns the limit of a read's result that needs no credit from the bulk lane.
+func (c *Context) GetSmallResultBytes() int {
+	const smallResultDivisor = 16
+	return max(c.PieceBytes/smallResultDivisor, 1)
+}
+
+// ChargeBackgroundBytes charges bulkshare.Background for rows whose CountPieceBytes total byteCount. Unlike
+// a measurement on the loop, that covers their conversion, encoding and garbage collection beside it.
+func (c *Context) ChargeBackgroundBytes(byteCount int) {
+	const costPerByte = 2 * time.Nanosecond
+	c.Bulk.Charge(bulkshare.Background, c.Now, time.Duration(byteCount)*costPerByte)
+}
 
 // Caller is the return address of a request.
 type Caller struct {

@@ -66,7 +66,7 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 	reader := l.state.PrepareChangeQuery(&query)
 	var page mvcc.ChangePage
 	var err error
-	l.Context.RunInBackground(func() {
+	l.runMaintenance(func() {
 		query.Spans, _ = ownedSpans.Partition(query.Spans)
 		page, err = reader.ReadPage(query)
 	}, func() {

@@ -18,6 +18,7 @@ import (
 
 const (
 	// deletedRowsPerPieceKey sizes a batch of deletions, and visitedKeysPerPieceKey a search, relative to PieceKeyCount.
+	// Beside commits, a batch shrinks to one piece.
 	deletedRowsPerPieceKey = 4
 	visitedKeysPerPieceKey = 64
 	// deletionTimeout is the time from a batch's evaluation to its deadline.
@@ -39,7 +40,7 @@ func (l *Leaseholder) handleDeleteRows(request *wire.DeleteRows, caller eventloo
 	reader, query, generation := l.state.NewOldRowReader(), l.makeOldRowQuery(request), l.state.GetOwnership().GetGeneration()
 	var page *mvcc.OldRowPage
 	var err error
-	l.Context.RunInBackground(func() { page, err = reader.ReadPage(query) }, func() {
+	l.runMaintenance(func() { page, err = reader.ReadPage(query) }, func() {
 		if err != nil {
 			panic(err) // As in a Session, a *mvcc.StorageError stops the loop.
 		}
@@ -90,7 +91,8 @@ func (l *Leaseholder) makeOldRowQuery(request *wire.DeleteRows) *mvcc.OldRowQuer
 	pieceKeyCount := cmp.Or(l.PieceKeyCount, DefaultPieceKeyCount)
 	query := &mvcc.OldRowQuery{
 		Spans: request.Spans.ListSpans(), Before: request.Before,
-		MaxRowCount: deletedRowsPerPieceKey * pieceKeyCount, MaxKeyBytes: l.Context.PieceBytes, MaxVisitedCount: visitedKeysPerPieceKey * pieceKeyCount,
+		MaxRowCount: l.Context.Bulk.ShrinkUnit(l.Context.Now, deletedRowsPerPieceKey*pieceKeyCount, deletedRowsPerPieceKey),
+		MaxKeyBytes: l.Context.PieceBytes, MaxVisitedCount: visitedKeysPerPieceKey * pieceKeyCount,
 	}
 	if request.Cause == 0 {
 		query.MaxRowCount = query.MaxVisitedCount

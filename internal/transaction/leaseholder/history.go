@@ -16,7 +16,6 @@ func (l *Leaseholder) respondIfRetained(r *request, at hlc.Timestamp, result wir
 		result = &wire.HistoryExpired{Timestamp: at, Horizon: horizon}
 	} else if read, isRead := result.(*wire.ReadResult); isRead {
 		read.ValidFrom = horizon
-		l.countLargeResult(r.body.(*wire.Read), read)
 	}
 	l.finishRequest(r, result)
 }

@@ -60,11 +60,6 @@ type Services struct {
 	NodeDeltaCount int
 	Sampler        rangestatistics.Sampler
 
-	readBudget readBudget
-	// largeResultsPaidAt is when the budget of countLargeResult is full again.
-	largeResultsPaidAt time.Duration
-	// paused has the requests that wait for a turn for their next piece.
-	paused []pausedRequest
 	// pushBudgets is indexed by node ID.
 	pushBudgets      []pushBudget
 	lockPool         locktable.Pool

@@ -1,6 +1,7 @@
 package leaseholder
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -20,13 +21,6 @@ import (
 // is r.bound or now, each of which a clock has issued for this request alone.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
 	l.learnReportedCommit(read)
-	if l.deferRead(r, read) {
-		return
-	}
-	if l.mustShedRead() || l.mustRefuseLargeRead(r, read) {
-		l.finishRequest(r, &wire.ReadResult{IsShed: true})
-		return
-	}
 	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserveKeys(r, read.Keys, now) {
 		return
 	}
@@ -45,12 +39,12 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	}
 	if r.isPinned {
 		at := max(r.bound, decidedThrough)
-		l.respondIfRetained(r, at, read.MakeResult(l.readVersions(read.Keys, at), at))
+		l.respondIfRetained(r, at, l.readVersions(r, read, at).makeResult(read, at))
 		return
 	}
-	versions := l.readVersions(read.Keys, hlc.MaxTimestamp)
+	rows := l.readVersions(r, read, hlc.MaxTimestamp)
 	newest := r.bound
-	for _, version := range versions {
+	for _, version := range rows.versions {
 		newest = max(newest, version.Timestamp)
 	}
 	if lowestLockTimestamp <= newest || (needsUniqueTimestamp && newest > decidedThrough) {
@@ -62,7 +56,7 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 		l.evaluateRead(r, read, now)
 		return
 	}
-	l.respondIfRetained(r, r.bound, read.MakeResult(versions, max(newest, decidedThrough)))
+	l.respondIfRetained(r, r.bound, rows.makeResult(read, max(newest, decidedThrough)))
 }
 
 // lookupKeyCount keys of a scan take as long as one point read.
@@ -84,11 +78,12 @@ func (l *Leaseholder) readAtTimestamp(r *request, read *wire.Read) {
 	if _, blocked := l.blockOnKeys(r, checked, read.Timestamp); blocked {
 		return
 	}
-	progress.versions, progress.byteCount = l.appendVersions(slices.Grow(progress.versions, len(remaining)), progress.byteCount, keys, read.Timestamp)
-	if len(progress.versions) < len(read.Keys) && progress.byteCount < l.Context.PieceBytes {
+	progress.versions = slices.Grow(progress.versions, len(remaining))
+	isFull := l.appendVersions(&progress.readRows, keys, read.Timestamp, l.limitResultBytes(r, read.MaxResultBytes))
+	if len(progress.versions) < len(read.Keys) && !isFull {
 		l.pauseRequest(r, new(progress))
 	} else {
-		l.respondIfRetained(r, read.Timestamp, read.MakeResult(progress.versions, read.Timestamp))
+		l.respondIfRetained(r, read.Timestamp, progress.makeResult(read, read.Timestamp))
 	}
 }
 
@@ -113,7 +108,7 @@ func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) 
 			blocker = l.locks.FindClaimBlocker(&r.Waiter, key, locktable.ModeExclusive, now)
 		}
 		if blocker != nil && l.isQueueFull(r, key) {
-			l.finishRequest(r, &wire.ReadResult{IsShed: true, QueueKey: key})
+			l.finishRequest(r, &wire.ReadResult{QueueKey: key})
 			return false
 		} else if blocker != nil {
 			l.block(r, blocker, key, locktable.ModeExclusive)
@@ -181,23 +176,42 @@ func (l *Leaseholder) findSpanBlocker(r *request, spans []kv.Span, bound hlc.Tim
 	}
 }
 
-func (l *Leaseholder) readVersions(keys [][]byte, at hlc.Timestamp) []kv.Version {
-	versions, _ := l.appendVersions(make([]kv.Version, 0, len(keys)), 0, keys, at)
-	return versions
+// readRows is the versions of the first keys of a read.
+type readRows struct {
+	versions []kv.Version
+	// valueBytes is the size of their values, and pieceBytes their eventloop.CountPieceBytes.
+	valueBytes, pieceBytes int
+	omittedValueBytes      int
 }
 
-// appendVersions adds to the versions of a result and to their pieceBytes, until those reach Context.PieceBytes.
-func (l *Leaseholder) appendVersions(versions []kv.Version, pieceBytes int, keys [][]byte, at hlc.Timestamp) ([]kv.Version, int) {
-	byteCount := 0
+func (rows readRows) makeResult(read *wire.Read, validThrough hlc.Timestamp) *wire.ReadResult {
+	result := read.MakeResult(rows.versions, validThrough)
+	result.OmittedValueBytes = uint32(rows.omittedValueBytes)
+	return result
+}
+
+func (l *Leaseholder) readVersions(r *request, read *wire.Read, at hlc.Timestamp) readRows {
+	rows := readRows{versions: make([]kv.Version, 0, len(read.Keys))}
+	l.appendVersions(&rows, read.Keys, at, l.limitResultBytes(r, read.MaxResultBytes))
+	return rows
+}
+
+// appendVersions stops once rows have maxBytes or fill a piece, and before a value above maxBytes, which it does not copy.
+func (l *Leaseholder) appendVersions(rows *readRows, keys [][]byte, at hlc.Timestamp, maxBytes int) (isFull bool) {
 	l.prefetchReads(keys)
 	for _, key := range keys {
-		version := l.applyCommits(key, at, l.state.Get(key, at))
-		versions = append(versions, version)
-		byteCount += len(key) + len(version.Value)
-		if pieceBytes += eventloop.CountPieceBytes(key, version.Value); pieceBytes >= l.Context.PieceBytes {
-			break
+		version := l.applyCommits(key, at, l.state.PeekVersion(key, at))
+		if len(version.Value) > maxBytes {
+			rows.omittedValueBytes = len(version.Value)
+			return true
+		}
+		version.Value = bytes.Clone(version.Value)
+		rows.versions = append(rows.versions, version)
+		rows.valueBytes += len(version.Value)
+		rows.pieceBytes += eventloop.CountPieceBytes(key, version.Value)
+		if rows.valueBytes >= maxBytes || rows.pieceBytes >= l.Context.PieceBytes {
+			return true
 		}
 	}
-	l.readBudget.addBytes(l.Context.Now, byteCount)
-	return versions, pieceBytes
+	return false
 }

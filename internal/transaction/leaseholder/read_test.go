@@ -1,14 +1,11 @@
 package leaseholder_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 )
@@ -147,100 +144,4 @@ func TestFreshReadIncludesAnEarlierAddThatCommitsAboveLaterOnes(t *testing.T) {
 	g.requirePending(read)
 	g.reportCommit(undecided, undecidedTimestamp)
 	g.requireReadValue(read, "111")
-}
-
-// The event loop answers no ping until its batch ends.
-func TestBurstOfLargeReadsYieldsTheEventLoop(t *testing.T) {
-	const maxBatchBytes = 32 << 20
-	g := startGroup(t)
-	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
-	var calls []wire.CallID
-	byteCount := 0
-	for index := range 64 {
-		read := makeFreshRead("alice")
-		read.IsBulk = true // Otherwise most are refused, and copy nothing.
-		calls = append(calls, g.sendRequest(read))
-		for _, result := range g.listResults(calls[index]) {
-			for _, version := range result.(*wire.ReadResult).Versions {
-				byteCount += len(version.Value)
-			}
-		}
-	}
-	if byteCount > maxBatchBytes {
-		t.Fatalf("one batch copied byte_count=%d, expected at most %d", byteCount, maxBatchBytes)
-	}
-	for _, call := range calls {
-		if g.leaseholder.HasPausedRequests() {
-			g.leaseholder.ResumeRequest()
-		}
-		requireEqual(t, "value_bytes", len(requireResponse[*wire.ReadResult](g, call).Versions[0].Value), 1<<20)
-	}
-}
-
-func TestDeferredReadNeedsTheLeaseWhenItResumes(t *testing.T) {
-	g := startGroup(t)
-	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
-	var deferred wire.CallID
-	for range 8 {
-		deferred = g.sendRequest(makeFreshRead("alice"))
-	}
-	g.requirePending(deferred)
-	for g.hasLease = false; g.leaseholder.HasPausedRequests(); {
-		g.leaseholder.ResumeRequest()
-	}
-	requireResponse[*wire.Redirect](g, deferred)
-}
-
-func TestSmallReadWaitsForABoundedPartOfABurstOfLargeReads(t *testing.T) {
-	const maxLargeReadCount = 128 // Without deferral, one batch sheds the reads beyond 128 MiB.
-	g := startGroup(t)
-	g.lastCallID = wire.ReadQueueCallFlag
-	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
-	var calls []wire.CallID
-	for range maxLargeReadCount + 16 {
-		calls = append(calls, g.sendRequest(makeFreshRead("alice")))
-	}
-	for small := g.sendRequest(makeFreshRead("bob")); len(g.listResults(small)) == 0; {
-		g.leaseholder.Context.Now += time.Microsecond // It starts another batch.
-		g.leaseholder.ResumeRequest()
-	}
-	servedCount := 0
-	for _, call := range calls {
-		for _, result := range g.listResults(call) {
-			servedCount += len(result.(*wire.ReadResult).Versions)
-		}
-	}
-	if servedCount > maxLargeReadCount {
-		t.Fatalf("the small read waited for large_read_count=%d, expected at most %d", servedCount, maxLargeReadCount)
-	}
-}
-
-func TestLargeReadsOfAnEarlierReleaseAreNotRefused(t *testing.T) {
-	g := startGroup(t)
-	g.commitWrites(makePut("alice", strings.Repeat("x", 1<<20)))
-	for range 32 {
-		g.leaseholder.Context.Now += time.Microsecond // It starts another batch.
-		requireEqual(t, "is_shed", requireResponse[*wire.ReadResult](g, g.sendRequest(makeFreshRead("alice"))).IsShed, false)
-	}
-}
-
-func TestBurstOfLargeReadsThatWaitedForALockIsLimited(t *testing.T) {
-	const readCount = 144
-	g := startGroup(t)
-	writer := g.makePrepare(makePut("alice", strings.Repeat("x", 1<<20)))
-	commitTimestamp := g.replicatePrepare(writer)
-	g.lastCallID = wire.ReadQueueCallFlag
-	var last wire.CallID
-	for range readCount {
-		last = g.sendRequest(makeFreshRead("alice"))
-	}
-	for g.reportCommit(writer, commitTimestamp); g.leaseholder.HasPausedRequests(); {
-		g.leaseholder.Context.Now += time.Microsecond // It starts another batch.
-		g.leaseholder.ResumeRequest()
-	}
-	var violation error
-	if !requireResponse[*wire.ReadResult](g, last).IsShed {
-		violation = fmt.Errorf("the last of read_count=%d was served, expected a refusal", readCount)
-	}
-	testcheck.ExpectFailure(t, "A burst of large scans, or of large gets of a locked key, delays small gets", violation)
 }

@@ -55,8 +55,8 @@ type request struct {
 	isWaitingForSums bool
 	// hasLockWaitEnded is set while the latest wire.Waiting of a retained request has HasEnded.
 	hasLockWaitEnded bool
-	// isDeferred is set from the pause in deferRead until the next evaluation.
-	isDeferred bool
+	// pauseCount counts the calls of pauseRequest.
+	pauseCount int32
 	// pieces is nil unless the request has visited too many keys for one turn of the loop.
 	pieces *pieceProgress
 }

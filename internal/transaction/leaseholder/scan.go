@@ -25,52 +25,23 @@ const minMergedKeyCount = 16
 type pieceProgress struct {
 	remainingSpans []kv.Span
 	result         wire.ScanResult
-	versions       []kv.Version
-	byteCount      int
-}
-
-type pausedRequest struct {
-	leaseholder *Leaseholder
-	request     *request
+	// byteCount is the size of the rows of result.
+	byteCount int
+	readRows
 }
 
 func (l *Leaseholder) makePiece() *mvcc.Piece {
 	return &mvcc.Piece{RemainingKeyCount: cmp.Or(l.PieceKeyCount, DefaultPieceKeyCount)}
 }
 
-func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
-	l.retainRequest(r)
-	l.locks.Unblock(&r.Waiter)
-	l.Context.Metrics.Count(metrics.RequestPaused)
-	r.pieces, l.paused = progress, append(l.paused, pausedRequest{leaseholder: l, request: r})
-}
-
-// HasPausedRequests reports whether ResumeRequest has work.
-func (s *Services) HasPausedRequests() bool { return len(s.paused) > 0 }
-
-// ResumeRequest evaluates the next piece of the request that has paused the longest.
-func (s *Services) ResumeRequest() {
-	next := s.paused[0]
-	s.paused[0], s.paused = pausedRequest{}, s.paused[1:]
-	if l := next.leaseholder; !next.request.hasResponse {
-		l.evaluate(next.request)
-		l.locks.RetryWoken()
-		l.replica.ScheduleFlush()
-	}
-}
-
 // evaluateScan reads a piece first and then checks for locks, so that it waits only for
 // those within the part of the span that it returns.
 func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
-	if l.mustShedRead() {
-		l.finishRequest(r, &wire.ScanResult{IsShed: true})
-		return
-	}
 	progress := pieceProgress{remainingSpans: []kv.Span{scan.Span}}
 	if r.pieces != nil {
 		progress = *r.pieces
 	}
-	piece, result, covered, initialBytes := l.makePiece(), &progress.result, progress.remainingSpans[0], progress.byteCount
+	piece, result, covered, maxBytes := l.makePiece(), &progress.result, progress.remainingSpans[0], l.limitResultBytes(r, scan.MaxBytes)
 	// The keys that are merged from memory cost no more than the rows that the scan still needs.
 	mergedKeyCount := min(piece.RemainingKeyCount, max(minMergedKeyCount, int(scan.MaxRowCount)-len(result.Rows)))
 	covered = l.state.LimitCounterSearch(l.locks.LimitCommitSearch(covered, scan.Reverse, mergedKeyCount), scan.Reverse, mergedKeyCount)
@@ -84,10 +55,9 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	l.state.Scan(piece, covered, scan.Timestamp, scan.Reverse, commits, func(key []byte, version kv.Version) bool {
 		result.Rows = append(result.Rows, wire.Row{Key: key, Version: version})
 		progress.byteCount += result.Rows[len(result.Rows)-1].CountBytes()
-		result.Truncated = scan.IsLimitReached(len(result.Rows), progress.byteCount)
+		result.Truncated = len(result.Rows) >= int(scan.MaxRowCount) || progress.byteCount >= maxBytes
 		return !result.Truncated
 	})
-	l.readBudget.addBytes(l.Context.Now, progress.byteCount-initialBytes)
 	if result.Truncated {
 		covered, _ = covered.SplitAfter(result.Rows[len(result.Rows)-1].Key, scan.Reverse)
 	} else if piece.LastKey != nil {
@@ -117,8 +87,8 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		result.ResumeKey = piece.LastKey
 	}
 	if result.Truncated || isFinished || result.ResumeKey != nil {
-		l.readBudget.addBytes(l.Context.Now, initialBytes)
-		if last := len(result.Rows) - 1; result.Truncated && scan.MaxRowBytes > 0 && result.Rows[last].CountBytes() > int(scan.MaxRowBytes) {
+		if last := len(result.Rows) - 1; result.Truncated && result.Rows[last].CountBytes() > maxBytes {
+			result.OmittedRowBytes = uint32(result.Rows[last].CountBytes())
 			result.Rows = slices.Delete(result.Rows, last, last+1)
 		}
 		l.respondIfRetained(r, scan.Timestamp, result)

@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -51,14 +50,15 @@ func (r *Router) queueCall(call *Call) {
 // GetNextSendTime returns when SendDueCalls has calls to send.
 func (r *Router) GetNextSendTime() time.Duration {
 	if len(r.queuedGroups) == 0 {
-		return math.MaxInt64
+		return r.getNextBulkSendTime()
 	}
-	return r.sendAt
+	return min(r.sendAt, r.getNextBulkSendTime())
 }
 
 // SendDueCalls sends the batch if it is due. Consecutive Prepares for a group share a message.
 func (r *Router) SendDueCalls() {
-	if r.context.Now < r.GetNextSendTime() {
+	r.sendBulkCalls()
+	if len(r.queuedGroups) == 0 || r.context.Now < r.sendAt {
 		return
 	}
 	slices.Sort(r.queuedGroups)

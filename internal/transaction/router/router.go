@@ -61,9 +61,11 @@ type Call struct {
 	TransferTime time.Duration
 	// MayUseProxy is for a wire.Recover or wire.Query, which another node can send if this one reaches no leaseholder or relay.
 	MayUseProxy bool
+	// Credit is nil unless the call uses the bulk lane. Its response may then be Shed.
+	Credit *Credit
 	// MayWait is as in wire.Envelope.
 	MayWait bool
-	// OnWaiting, if set, is called when the request starts to wait for a lock or for its turn as a large read, and OnNext for wire.Waiting.IsNext.
+	// OnWaiting, if set, is called when the request starts to wait for a lock, and OnNext for wire.Waiting.IsNext.
 	OnWaiting, OnNext func()
 
 	id wire.CallID // zero unless the call is outstanding
@@ -142,8 +144,8 @@ type Router struct {
 	read      wire.Read
 	termQuery wire.TermQuery
 
-	backlog    backlog
-	largeReads largeReadQueue
+	backlog backlog
+	lane    bulkLane
 	outbox
 }
 
@@ -174,9 +176,6 @@ func (r *Router) Start(call *Call) {
 	r.serial = max((r.serial+1)&(math.MaxUint32>>2), 1) // The top two bits are the restore stage.
 	call.id = wire.CallID(r.serial)<<(slotBits+loopBits) | wire.CallID(slot)<<loopBits | wire.CallID(r.context.LoopIndex)
 	call.id |= wire.CallID(r.context.Directory.Maintenance.GetRestoreStage()) << wire.RestoreStageShift
-	if _, isRead := call.Request.(*wire.Read); isRead {
-		call.id |= wire.ReadQueueCallFlag
-	}
 	r.slots[slot] = callSlot{call: call, id: call.id}
 	call.redirectCount, call.backoffCount, call.isQueued, call.nextProxySendAt = 0, 0, false, 0
 	if call.Priority != 0 {
@@ -208,6 +207,7 @@ func (r *Router) Cancel(call *Call) {
 		slot := getSlot(call.id)
 		r.slots[slot], call.id, call.confirmation = callSlot{}, 0, nil
 		r.freeSlots = append(r.freeSlots, slot)
+		r.returnCredit(call.Credit, creditNone)
 		if call.Priority != 0 {
 			r.backlog.waitingCount--
 		}
@@ -217,11 +217,12 @@ func (r *Router) Cancel(call *Call) {
 // clearTarget makes the call wait for a route.
 func (r *Router) clearTarget(call *Call) {
 	call.target, call.waiting = 0, false
+	r.returnCredit(call.Credit, creditNone)
 	r.slots[getSlot(call.id)] = callSlot{call: call, id: call.id}
 }
 
 func getSlot(id wire.CallID) uint32 {
-	return uint32((id&^wire.ReadQueueCallFlag)>>loopBits) & (1<<slotBits - 1)
+	return uint32(id>>loopBits) & (1<<slotBits - 1)
 }
 
 // findCall returns the outstanding call with the ID, or nil.
@@ -304,6 +305,9 @@ func (r *Router) send(call *Call) {
 		}
 		return
 	}
+	if call.Credit != nil && !r.acquireCredit(call, target == call.target) {
+		return
+	}
 	r.backlog.inFlightCount++
 	if target != call.target || call.waiting {
 		call.backoffCount = 0
@@ -367,6 +371,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 		call.waiting = false
 	case envelope.Body.GetKind() == wire.KindWaiting:
 		call.waiting, call.backoffCount = true, 0
+		r.returnCredit(call.Credit, creditReturned)
 		if call.OnNext != nil && envelope.Body.(*wire.Waiting).IsNext {
 			call.OnNext()
 		} else if call.OnWaiting != nil {
@@ -377,10 +382,9 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 			r.context.DropMessage(envelope, err)
 			return
 		}
-		if !r.queueLargeRead(call, envelope.Body) && !r.repeatIfUnconfirmed(call, envelope.Body) {
+		if !r.repeatIfUnconfirmed(call, envelope.Body) {
 			r.finish(call, envelope.Body)
 		}
-		r.sendLargeReads()
 	}
 }
 
@@ -428,7 +432,7 @@ func (r *Router) Tick() {
 		}
 	}
 	r.RerouteCalls()
-	r.tickLargeReads()
+	r.shedBulkCalls()
 	r.confirmReportedOutages()
 	r.probeOutages()
 	r.backlog.inFlightCount = r.countInFlightCalls()

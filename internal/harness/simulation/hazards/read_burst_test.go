@@ -1,13 +1,11 @@
 package hazards
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -96,23 +94,17 @@ func TestSmallReadPassesABurstOfLargeScans(t *testing.T) {
 	}
 	s.runFor(quietPeriod)
 	small := s.submitGet(alice)
-	var violation error
-	if failure := small.awaitResponse().GetError(); failure != nil || small.Completed-small.Submitted > time.Second {
-		violation = fmt.Errorf("the small read has latency=%v and error=%v", small.Completed-small.Submitted, failure)
-	}
+	small.awaitSuccess()
+	requireBelow(s, "latency", small.Completed-small.Submitted, time.Second)
 	s.cluster.Network.BytesPerSecond = 0
-	testcheck.ExpectFailure(t, "A burst of large scans, or of large gets of a locked key, delays small gets", violation)
 }
 
 func TestSmallReadPassesTheRefusalsOfABurstOfLargeGets(t *testing.T) {
 	s := startScriptForReadBursts(t)
 	s.submitReadBurst(8000)
 	small := s.submitGet(alice)
-	var violation error
+	small.awaitSuccess()
 	// Behind as many small gets, it takes about 300 ms.
-	if failure := small.awaitResponse().GetError(); failure != nil || small.Completed-small.Submitted > 500*time.Millisecond {
-		violation = fmt.Errorf("the small read has latency=%v and error=%v", small.Completed-small.Submitted, failure)
-	}
+	requireBelow(s, "latency", small.Completed-small.Submitted, 500*time.Millisecond)
 	s.cluster.Network.BytesPerSecond = 0
-	testcheck.ExpectFailure(t, "A small get waits for the refusals of a burst of large ones", violation)
 }

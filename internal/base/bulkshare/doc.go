@@ -1,0 +1,8 @@
+// Package bulkshare bounds the share of an event loop's time that bulk work takes from commits.
+//
+// Bulk work runs as short tasks, after the loop has sent the messages of its batch. While commits
+// run on the loop or its peers, each task is followed by a pause in proportion to its cost. Without
+// commits there is no pause, so a backup or an export of an idle cluster runs at full speed.
+//
+// Only the goroutine of the loop may call a Scheduler. journal/bulk-work-yields.md has the measurements.
+package bulkshare

@@ -1,0 +1,79 @@
+package leaseholder
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/bulkshare"
+	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+const (
+	// A read outside a transaction is background work from this piece on, as when it passes many deleted keys.
+	maxForegroundPieceCount = 4
+	// A caller returns the credit of a read that waits for a lock, and other reads may then join the wait. After
+	// creditLifetime, such a read may return only a small result, so that the end of the wait causes no long burst.
+	creditLifetime = time.Second
+)
+
+// ClassifyRequest returns the class of a request that may visit many keys. isBulk is false for any other message.
+func ClassifyRequest(message wire.Message) (class bulkshare.Class, isBulk bool) {
+	switch message := message.(type) {
+	case *wire.Scan:
+		return getReadClass(message.IsBackground), true
+	case *wire.Read:
+		return getReadClass(message.IsBackground), message.IsBulk || len(message.Keys) > limits.SmallReadKeyCount
+	case *wire.Validate:
+		return bulkshare.Foreground, len(message.Spans) > limits.SmallReadKeyCount
+	case *wire.ReadClock:
+		return bulkshare.Foreground, len(message.Spans) > limits.SmallReadKeyCount
+	case *wire.ReadChanges, *wire.DeleteRows:
+		return bulkshare.Maintenance, true
+	default:
+		return bulkshare.Foreground, false
+	}
+}
+
+func getReadClass(isBackground bool) bulkshare.Class {
+	if isBackground {
+		return bulkshare.Background
+	}
+	return bulkshare.Foreground
+}
+
+// pauseRequest evaluates the next piece of r in a later turn.
+func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
+	l.retainRequest(r)
+	l.locks.Unblock(&r.Waiter)
+	l.Context.Metrics.Count(metrics.RequestPaused)
+	r.pieces = progress
+	r.pauseCount++
+	class, _ := ClassifyRequest(r.body)
+	if scan, isScan := r.body.(*wire.Scan); isScan && scan.Reader == nil && r.pauseCount >= maxForegroundPieceCount {
+		class = bulkshare.Background
+	}
+	l.Context.Bulk.AddTask(class, func() {
+		if !r.hasResponse {
+			l.evaluate(r)
+			l.locks.RetryWoken()
+			l.replica.ScheduleFlush()
+		}
+	})
+}
+
+// runMaintenance runs work off the loop, and then done in a turn of bulkshare.Maintenance.
+func (l *Leaseholder) runMaintenance(work, done func()) {
+	l.Context.RunInBackground(work, func() { l.Context.Bulk.AddTask(bulkshare.Maintenance, done) })
+}
+
+// limitResultBytes takes the byte limit in the body of r. Zero is no limit.
+func (l *Leaseholder) limitResultBytes(r *request, maxBytes uint32) int {
+	if maxBytes == 0 {
+		return limits.MaxFrameBytes
+	}
+	if r.isLongRead && l.Context.Now-r.arrivedAt >= creditLifetime {
+		return min(int(maxBytes), l.Context.GetSmallResultBytes())
+	}
+	return int(maxBytes)
+}
