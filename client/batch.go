@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -25,7 +27,7 @@ func (db *DB) CommitBatch(ctx context.Context, operations ...Operation) (CommitR
 	var result CommitResult
 	state := attemptState{deadline: computeCommitDeadline(ctx)}
 	if byteCount := estimateEncodedBytes(operations); byteCount > largeRequestBytes {
-		state.isUpload, state.uploadTimeout = true, estimateUploadTimeout(byteCount)
+		state.uploadTimeout = estimateUploadTimeout(byteCount)
 	}
 	err := db.runAttempts(ctx, &state, func() (err error) {
 		result, err = db.attemptBatch(ctx, &state, operations)
@@ -53,12 +55,16 @@ func estimateUploadTimeout(byteCount int) time.Duration {
 
 // computeAttemptTimeout also allows a large batch the upload of the requests ahead of it on c.
 func (s *attemptState) computeAttemptTimeout(c *connection) time.Duration {
-	if !s.isUpload {
+	if s.uploadTimeout == 0 {
 		return parakvv1.DefaultRequestTimeout
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return min(parakvv1.DefaultRequestTimeout+s.uploadTimeout+estimateUploadTimeout(c.countOutstandingBytes()), parakvv1.MaxTimeout)
+	byteCount := 0
+	for _, call := range slices.AppendSeq(c.listUnsentCalls(), maps.Values(c.sent)) {
+		byteCount += call.requestBytes
+	}
+	return min(parakvv1.DefaultRequestTimeout+s.uploadTimeout+estimateUploadTimeout(byteCount), parakvv1.MaxTimeout)
 }
 
 // Put sets key to value in a transaction of its own.
@@ -98,7 +104,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	}
 	connection.sendFromCaller()
 	response, err := connection.waitForCall(ctx, call)
-	if state.isUpload && time.Until(deadline) < parakvv1.DefaultRequestTimeout/2 {
+	if state.uploadTimeout > 0 && time.Until(deadline) < parakvv1.DefaultRequestTimeout/2 {
 		state.uploadTimeout = parakvv1.MaxTimeout // The estimate may be too short for any attempt.
 	}
 	if state.observeFailure(response); state.priority == 0 && err != nil && isResponseMissing(err) {

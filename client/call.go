@@ -75,6 +75,10 @@ func (c *call) countLargeBytes() int {
 	return 0
 }
 
+func (c *call) isOverdue(now time.Time) bool {
+	return !c.sendDeadline.IsZero() && now.After(c.sendDeadline)
+}
+
 func (c *call) complete(response *parakvv1.Response, err error) {
 	c.response, c.err = response, err
 	c.done <- struct{}{}

@@ -47,7 +47,10 @@ func measureFramedBytes(requestBytes int) int {
 // releases their buffers. Without calls it is a ping.
 func encodeFrame(calls []*call, frameBytes int) *byteBuffer {
 	if len(calls) == 1 && calls[0].countLargeBytes() > 0 {
-		return calls[0].convertToFrame(frameBytes)
+		frame := calls[0].encoded
+		frame.bytes = calls[0].buildFrame()
+		calls[0].encoded = nil
+		return frame
 	}
 	frame := takeByteBuffer()
 	frame.bytes = binary.BigEndian.AppendUint32(slices.Grow(frame.bytes, parakvv1.DirectFrameHeaderBytes+frameBytes), uint32(frameBytes))
@@ -59,20 +62,21 @@ func encodeFrame(calls []*call, frameBytes int) *byteBuffer {
 	return frame
 }
 
-// encodeHandshakePing is encodeFrame for a ping that names the client and asks for progress frames.
-func encodeHandshakePing(clientName string) []byte {
-	ping, err := (&parakvv1.RequestFrame{AcceptsProgressFrames: true, ClientName: clientName}).MarshalVT()
-	if err != nil {
-		panic("encode ping: " + err.Error())
+// encodeFields is encodeFrame for a frame without requests.
+func encodeFields(fields *parakvv1.RequestFrame) *byteBuffer {
+	frame, frameBytes := takeByteBuffer(), fields.SizeVT()
+	frame.bytes = slices.Grow(binary.BigEndian.AppendUint32(frame.bytes, uint32(frameBytes)), frameBytes)[:parakvv1.DirectFrameHeaderBytes+frameBytes]
+	if _, err := fields.MarshalToSizedBufferVT(frame.bytes); err != nil {
+		panic("encode frame: " + err.Error())
 	}
-	return append(binary.BigEndian.AppendUint32(nil, uint32(len(ping))), ping...)
+	return frame
 }
 
-// convertToFrame writes the headers into the headroom of the call's buffer, which saves a copy of the request.
-func (c *call) convertToFrame(frameBytes int) *byteBuffer {
-	frame := c.encoded
-	c.encoded, frame.bytes = nil, frame.bytes[len(frame.bytes)-frameBytes-parakvv1.DirectFrameHeaderBytes:]
-	header := binary.BigEndian.AppendUint32(frame.bytes[:0], uint32(frameBytes))
+// buildFrame writes the headers into the headroom of the call's buffer, which saves a copy of the request.
+func (c *call) buildFrame() []byte {
+	frameBytes := measureFramedBytes(c.requestBytes)
+	frame := c.encoded.bytes[len(c.encoded.bytes)-frameBytes-parakvv1.DirectFrameHeaderBytes:]
+	header := binary.BigEndian.AppendUint32(frame[:0], uint32(frameBytes))
 	protowire.AppendVarint(protowire.AppendTag(header, requestsFieldNumber, protowire.BytesType), uint64(c.requestBytes))
 	return frame
 }

@@ -4,11 +4,12 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/network/tcpdial"
 )
 
-// dialConcurrently is dialNode with a further dial after each Config.SilenceTimeout, because a load balancer may
+// dialConcurrently is dialNode with further dials after growing multiples of Config.SilenceTimeout, because a load balancer may
 // have chosen a paused node. It returns the first connection. It fails once the first dial fails or replaced ends.
 func (p *pool) dialConcurrently(ctx context.Context, node *node, replaced *connection) (*connection, error) {
 	if p.config.dialOverride == nil {
@@ -36,7 +37,13 @@ func (p *pool) dialConcurrently(ctx context.Context, node *node, replaced *conne
 	}
 	var dials sync.WaitGroup
 	dials.Go(func() {
-		for node.isEndpoint && waitForTick(pendingCtx, p.config.SilenceTimeout) == nil {
+		// A client makes one further dial per SilenceTimeout at first, however many endpoints it has. Otherwise clients
+		// that connect together would slow the nodes' handshakes until each had repeated them many times.
+		delay := p.config.SilenceTimeout
+		if replaced == nil {
+			delay *= time.Duration(len(p.config.Endpoints))
+		}
+		for ; node.isEndpoint && waitForTick(pendingCtx, delay) == nil; delay *= 2 {
 			// Further handshakes would only add to the load of nodes that respond late.
 			if (replaced != nil || !p.hasResponsiveNode()) && !p.hasLateNode() {
 				dials.Go(func() { _ = dialCandidate() })

@@ -30,6 +30,8 @@ type connection struct {
 	channel   *grpc.ClientConn
 	stream    frameStream
 	restoreID uint64
+	// acceptsChunks is from the handshake.
+	acceptsChunks bool
 	// ctx ends, with the cause, when the connection fails.
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
@@ -49,24 +51,18 @@ type connection struct {
 	isSlow, isDraining atomic.Bool
 	// hasRefused is set by each UNAVAILABLE response, and cleared by runWithReplacements.
 	hasRefused atomic.Bool
-	// suspected is set while a ping is overdue or would wait behind an upload, and after a failure.
+	// suspected is set while a ping is overdue, and after a failure.
 	suspected atomic.Bool
-	// hasUploadProgress is set for at most SilenceTimeout after a progress frame.
-	hasUploadProgress atomic.Bool
 	// isProbed makes an idle connection ping as early as one with calls, and outlast a stall of
 	// the cluster. It stays set while a ping is outstanding.
 	isProbed atomic.Bool
-	// isBlockedByUpload is set while the node sends no response for SilenceTimeout or more, with a large request outstanding.
-	isBlockedByUpload atomic.Bool
-	// isBlockedByDownload is set while one frame has been arriving for SilenceTimeout or more.
-	isBlockedByDownload atomic.Bool
-	// hasOverlappingUpload is set once both this connection and node.uploadConnection have a large request, until this one has none.
-	hasOverlappingUpload atomic.Bool
+	// isStalled is set while the node is silent for SilenceTimeout or more, with a large request outstanding.
+	isStalled atomic.Bool
 	// demotedTickCount is positive while the node gets requests only if no other
 	// node of its tier is usable.
 	demotedTickCount atomic.Int64
 	lastRequestID    atomic.Uint64
-	// activeCallCount counts the calls in queue and in sent.
+	// activeCallCount counts the calls in queue, upload and sent.
 	activeCallCount atomic.Int64
 	// openTransactionCount counts the interactive transactions that have begun and not ended.
 	openTransactionCount atomic.Int64
@@ -79,8 +75,12 @@ type connection struct {
 	// isWriting is set while the sender is in sendFrame, which blocks if the node does not read.
 	isWriting atomic.Bool
 
-	mutex sync.Mutex
-	queue []*call
+	// download is the message whose chunks are arriving. It belongs to the receiver.
+	download []byte
+
+	mutex  sync.Mutex
+	queue  []*call
+	upload upload
 	// sent keeps a call until its response, even if its caller has left.
 	sent map[uint64]*call
 	// largeSentBytes is the size of the calls in sent above largeRequestBytes.
@@ -88,8 +88,9 @@ type connection struct {
 	overdueCommits []overdueCommit
 	pingRequested  bool
 	failure        error
-	// responseCount and progressFrameCount are those of countFrame.
-	responseCount, progressFrameCount int
+	// needsAcknowledgement is set until a frame has reported receivedChunkBytes.
+	receivedChunkBytes   uint64
+	needsAcknowledgement bool
 	// heartbeatDeadline is zero unless sendHeartbeats runs.
 	heartbeatDeadline time.Time
 }
@@ -162,7 +163,7 @@ func (c *connection) extendCall(call *call, request *parakvv1.Request) bool {
 	requestBytes := request.SizeVT()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if call.state != callQueued || call.requestBytes+requestBytes > maxFrameBytes {
+	if call.state != callQueued || call == c.upload.started || call.requestBytes+requestBytes > maxFrameBytes {
 		return false
 	}
 	call.appendRequest(request, requestBytes)
@@ -204,6 +205,8 @@ func (c *connection) receiveFrames(pool *pool) error {
 	var frame parakvv1.ResponseFrame
 	var calls []*call
 	var protocolErr error
+	var decoders sync.WaitGroup
+	defer decoders.Wait()
 	for {
 		frame = parakvv1.ResponseFrame{Responses: frame.Responses[:0]}
 		if err := c.stream.receiveFrame(&frame); err != nil {
@@ -221,44 +224,56 @@ func (c *connection) receiveFrames(pool *pool) error {
 		c.loadPercent.Store(frame.CoordinatorLoadPercent)
 
 		c.mutex.Lock()
-		now := time.Now()
-		c.countFrame(&frame)
-		for _, response := range frame.Responses {
-			if response.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE {
-				c.hasRefused.Store(true)
-			}
-			call := c.sent[response.RequestId]
-			calls = append(calls, call)
-			if call != nil {
-				c.roundTripMeter.observeLatency(now.Sub(call.sentAt))
-				call.traceResponse(response, now)
-				delete(c.sent, call.id)
-				c.largeSentBytes -= call.countLargeBytes()
-				c.activeCallCount.Add(-1)
-			}
+		c.roundTripMeter.observeFrame(c.lastRequestID.Load() > 0)
+		if c.upload.window.CountUnacknowledgedBytes() > 0 && c.upload.window.RecordAcknowledgement(time.Now(), frame.ReceivedChunkBytes) {
+			c.wakeSender()
 		}
 		hasOverdueCommits := len(c.overdueCommits) > 0
 		c.mutex.Unlock()
-		for index, call := range calls {
-			if call != nil {
-				call.complete(frame.Responses[index], nil)
-			}
-		}
+		calls = c.completeCalls(frame.Responses, calls)
 		if hasOverdueCommits {
 			c.releaseOverdueCommits(frame.ClusterTime)
 		}
 		clear(frame.Responses)
-		clear(calls)
-		calls = calls[:0]
+		if frame.Chunk == nil {
+			continue
+		}
+		message, err := c.receiveChunk(frame.Chunk)
+		if err != nil {
+			return err
+		}
+		if message != nil {
+			decoders.Go(func() { c.decodeDownload(message) })
+		}
 	}
 }
 
-// countFrame requires mutex. A frame that answers neither a request nor a ping is a progress frame.
-func (c *connection) countFrame(frame *parakvv1.ResponseFrame) {
-	if c.responseCount += len(frame.Responses); len(frame.Responses) == 0 && c.roundTripMeter.pingSentAt.IsZero() {
-		c.progressFrameCount++
+// completeCalls uses the capacity of calls, and returns it for the next frame.
+func (c *connection) completeCalls(responses []*parakvv1.Response, calls []*call) []*call {
+	c.mutex.Lock()
+	now := time.Now()
+	for _, response := range responses {
+		if response.GetError().GetReason() == parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE {
+			c.hasRefused.Store(true)
+		}
+		call := c.sent[response.RequestId]
+		calls = append(calls, call)
+		if call != nil {
+			c.roundTripMeter.observeLatency(now.Sub(call.sentAt))
+			call.traceResponse(response, now)
+			delete(c.sent, call.id)
+			c.largeSentBytes -= call.countLargeBytes()
+			c.activeCallCount.Add(-1)
+		}
 	}
-	c.roundTripMeter.observeFrame(c.lastRequestID.Load() > 0)
+	c.mutex.Unlock()
+	for index, call := range calls {
+		if call != nil {
+			call.complete(responses[index], nil)
+		}
+	}
+	clear(calls)
+	return calls[:0]
 }
 
 func (c *connection) observeNodeState(frame *parakvv1.ResponseFrame) {
@@ -278,11 +293,11 @@ func (c *connection) failCalls(failure error) {
 	for _, call := range c.sent {
 		call.complete(nil, missingResponse)
 	}
-	for _, call := range c.queue {
+	for _, call := range c.listUnsentCalls() {
 		call.state = callDropped
 		call.complete(nil, notSent)
 	}
-	c.queue, c.sent = nil, nil
+	c.queue, c.upload.calls, c.sent = nil, nil, nil
 }
 
 // failSmallCalls lets reads and batches fail over while the connection waits for a large request.
@@ -296,7 +311,7 @@ func (c *connection) failSmallCalls() {
 func (c *connection) failSmallSteps() {
 	hasLargeStep := map[string]bool{}
 	c.mutex.Lock()
-	for _, call := range slices.AppendSeq(slices.Clone(c.queue), maps.Values(c.sent)) {
+	for _, call := range slices.AppendSeq(c.listUnsentCalls(), maps.Values(c.sent)) {
 		if call.countLargeBytes() > 0 {
 			hasLargeStep[string(call.transactionID)] = true
 		}
@@ -330,4 +345,5 @@ func (c *connection) failMatchingCalls(failure error, matches func(*call) bool) 
 	notSent, missingResponse := wrapUnavailable(failure), &missingResponseError{failure}
 	maps.DeleteFunc(c.sent, func(_ uint64, call *call) bool { return failIfMatching(call, callSent, missingResponse) })
 	c.queue = slices.DeleteFunc(c.queue, func(call *call) bool { return failIfMatching(call, callDropped, notSent) })
+	c.upload.removeCalls(func(call *call) bool { return failIfMatching(call, callDropped, notSent) })
 }

@@ -21,11 +21,15 @@ import (
 // of a handshake. Each may take Config.SilenceTimeout.
 const handshakeRoundTripCount = 6
 
+// lateHandshakeFactor extends that timeout while nodes respond late.
+const lateHandshakeFactor = 4
+
 // dialNode returns a connection that lives until ctx ends or it fails. The
 // caller must call its run method. If replaced is set, it accepts only a node that passes checkReplacement.
 func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
 	config := p.config
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
+	c.upload.stepCounts = map[string]int{}
 	c.resolver, c.dialOverride, c.addressIndex = config.resolver, config.dialOverride, node.nextAddressIndex.Add(1)-1
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
@@ -79,6 +83,7 @@ func (c *connection) performHandshake(pool *pool, replaced *connection) error {
 		}
 	}
 	c.observeNodeState(&reply)
+	c.acceptsChunks = reply.AcceptsChunks
 	if reply.NodeId == 0 {
 		return c.runHandshakeStep(pool, fetchIdentity) // The frames of a node before peer protocol 5 have no identity.
 	}
@@ -99,7 +104,9 @@ func (c *connection) runHandshakeStep(pool *pool, step func(context.Context) err
 	var timer sync.WaitGroup
 	timer.Go(func() {
 		var previousByteCount int64
-		for tickIndex := range handshakeRoundTripCount * silenceTickCount {
+		const tickCount = handshakeRoundTripCount * silenceTickCount
+		// A new handshake would queue behind the same work as this one while nodes respond late.
+		for tickIndex := 0; tickIndex < tickCount || (tickIndex < lateHandshakeFactor*tickCount && pool.hasLateNode()); tickIndex++ {
 			err := waitForTick(timerCtx, config.SilenceTimeout/silenceTickCount)
 			byteCount := c.receivedByteCount.Load()
 			if tickIndex >= silenceTickCount && byteCount > previousByteCount {
@@ -148,7 +155,7 @@ func (c *connection) openStream(ctx context.Context, config *Config, reply *para
 
 func exchangePing(stream frameStream, clientName string, reply *parakvv1.ResponseFrame) error {
 	// After a failed send, the receive returns the status of the stream.
-	_ = stream.sendFrame(encodeHandshakePing(clientName))
+	_ = stream.sendFrame(encodeFields(&parakvv1.RequestFrame{AcceptsProgressFrames: true, AcceptsChunks: true, ClientName: clientName}).bytes)
 	return stream.receiveFrame(reply)
 }
 

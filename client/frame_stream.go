@@ -93,7 +93,7 @@ func (s directStream) trySendFrame(frame *byteBuffer) *byteBuffer {
 		return nil
 	}
 	if byteCount := s.writer(frame.bytes); byteCount < len(frame.bytes) {
-		if frame.bytes = frame.bytes[byteCount:]; cap(frame.bytes) <= largeRequestBytes {
+		if frame.bytes = frame.bytes[byteCount:]; cap(frame.bytes) <= maxPooledBytes {
 			frame.bytes = slices.Clone(frame.bytes) // The pool must not keep the end of a large array.
 		}
 		return frame

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -53,87 +52,6 @@ func TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions(t *testing.T)
 	requireEqual(t, "request count", len(takeRequests(t, c)), len(calls)-1)
 }
 
-func TestReadFailsOverBehindAnUploadWithProgressFrames(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		cluster := startFakeCluster(t, "a", "b")
-		db := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 2 * time.Second})
-		connection := findConnection(db, cluster.nodes[0].address.Address)
-		connection.mutex.Lock()
-		connection.largeSentBytes = 8 << 20
-		connection.mutex.Unlock()
-		cluster.nodes[0].silent.Store(true)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
-		defer cancel()
-		go simulateProgressFrames(ctx, connection)
-		_, err := connection.roundTrip(ctx, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: &parakvv1.GetRequest{Keys: [][]byte{keyA}}}})
-		if err == nil || !strings.Contains(err.Error(), "behind a large request") {
-			t.Fatalf("err=%v, expected a failover", err)
-		}
-		testcheck.RequireNoError(t, connection.ctx.Err())
-	})
-}
-
-func simulateProgressFrames(ctx context.Context, connection *connection) {
-	for sleepFor(ctx, 50*time.Millisecond) == nil {
-		connection.receivedFrameCount.Add(1)
-		connection.mutex.Lock()
-		connection.countFrame(&parakvv1.ResponseFrame{})
-		connection.mutex.Unlock()
-	}
-}
-
-func TestUploadWithProgressFramesCountsAsContact(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		cluster := startFakeCluster(t, "a")
-		db := cluster.connect(t, Config{SilenceTimeout: 8 * time.Second})
-		connection := findConnection(db, cluster.nodes[0].address.Address)
-		connection.mutex.Lock()
-		connection.largeSentBytes = 8 << 20
-		connection.mutex.Unlock()
-		ctx, cancel := context.WithTimeout(t.Context(), 10*db.config.SilenceTimeout)
-		defer cancel()
-		go simulateProgressFrames(ctx, connection)
-		for !connection.suspected.Load() {
-			testcheck.RequireNoError(t, sleepFor(ctx, 10*time.Millisecond))
-		}
-		requireEqual(t, "hasResponsiveNode", db.pool.hasResponsiveNode(), true)
-	})
-}
-
-func TestOnlyLargeBatchesQueueBehindTheUploadToADiscoveredNode(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		cluster := startFakeCluster(t, "a", "b")
-		address := cluster.nodes[1].address.Address
-		db := cluster.connect(t, Config{Endpoints: []string{cluster.nodes[0].address.Address}})
-		cluster.nodes[0].stop()
-		testcheck.RequireNoError(t, dropValue(db.Get(t.Context(), keyA)))
-		uploading := findConnection(db, address)
-		setLargeSentBytes := func(byteCount int) {
-			uploading.mutex.Lock()
-			defer uploading.mutex.Unlock()
-			uploading.largeSentBytes = byteCount
-		}
-		setLargeSentBytes(8 << 20)
-		waitUntil(t, "a second connection", func() bool {
-			uploading.isBlockedByUpload.Store(true)
-			return !uploading.isCurrent()
-		})
-		isQueuedBehindUpload := func(valueBytes int) bool {
-			previousID := uploading.lastRequestID.Load()
-			testcheck.RequireNoError(t, dropValue(db.Put(t.Context(), keyA, make([]byte, valueBytes))))
-			return uploading.lastRequestID.Load() != previousID
-		}
-		requireEqual(t, "small batch is queued", isQueuedBehindUpload(1), false)
-		requireEqual(t, "large batch is queued", isQueuedBehindUpload(largeRequestBytes), true)
-		txn := beginTransaction(t, db)
-		testcheck.RequireNoError(t, txn.Put(t.Context(), keyA, make([]byte, largeRequestBytes)))
-		testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
-		requireEqual(t, "large first step is queued", txn.steps.connection == uploading, true)
-		setLargeSentBytes(0)
-		requireEqual(t, "large batch is queued after the upload", isQueuedBehindUpload(largeRequestBytes), false)
-	})
-}
-
 func TestAttemptTimeoutOfALargeBatchCoversItsUpload(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := startFakeCluster(t, "a")
@@ -167,37 +85,4 @@ func TestAttemptTimeoutCoversEncodingOverheadAndEarlierRequests(t *testing.T) {
 	if timeout := time.Duration(cluster.listRequests(isBatch)[0].TimeoutMicroseconds) * time.Microsecond; timeout < time.Minute {
 		t.Errorf("timeout=%v, expected over a minute", timeout)
 	}
-}
-
-func TestConnectionWithAnOverlappingUploadIsNotReplacedUntilThatEnds(t *testing.T) {
-	first := &connection{ctx: t.Context(), largeSentBytes: 1 << 20}
-	second := &connection{node: &node{}, identity: &parakvv1.GetClusterResponse{}}
-	second.node.uploadConnection.Store(first)
-	second.isBlockedByUpload.Store(true)
-	isReplaceable := func(largeSentBytes int) bool {
-		second.largeSentBytes = largeSentBytes
-		second.updateUploadOverlap()
-		return second.checkReplacement(&parakvv1.ResponseFrame{}) == nil
-	}
-	requireEqual(t, "replaceable beside the first upload", isReplaceable(1<<20), false)
-	first.largeSentBytes = 0
-	requireEqual(t, "replaceable after the first upload", isReplaceable(1<<20), false)
-	isReplaceable(0)
-	requireEqual(t, "replaceable during a later upload", isReplaceable(1<<20), true)
-}
-
-func TestOverlappingUploadsGetNoThirdConnection(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		db, balancer := connectThroughLoadBalancer(t, startFakeCluster(t, "a"))
-		for range 2 {
-			connection := findConnection(db, balancer.address)
-			connection.activeCallCount.Add(1)
-			connection.mutex.Lock()
-			connection.largeSentBytes = 8 << 20
-			connection.mutex.Unlock()
-			go simulateProgressFrames(t.Context(), connection)
-			time.Sleep(3 * db.config.SilenceTimeout)
-			requireEqual(t, "connection count", balancer.connectionCount.Load(), 2)
-		}
-	})
 }

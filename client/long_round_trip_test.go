@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
@@ -32,7 +31,7 @@ func TestTwoFastPingsOfAnUnusedConnectionLowerTheMinimumRoundTrip(t *testing.T) 
 	c := &connection{roundTripMeter: roundTripMeter{minimum: time.Hour, previousSample: time.Hour}}
 	for _, isLower := range []bool{false, true} {
 		c.roundTripMeter.pingSentAt = time.Now()
-		c.countFrame(&parakvv1.ResponseFrame{})
+		c.roundTripMeter.observeFrame(c.lastRequestID.Load() > 0)
 		requireEqual(t, "minimum is lower", c.getMinRoundTrip() < time.Hour, isLower)
 	}
 }
@@ -40,6 +39,6 @@ func TestTwoFastPingsOfAnUnusedConnectionLowerTheMinimumRoundTrip(t *testing.T) 
 func TestPingsAfterARequestKeepTheMinimumRoundTrip(t *testing.T) {
 	c := &connection{roundTripMeter: roundTripMeter{minimum: time.Hour, pingSentAt: time.Now()}}
 	c.lastRequestID.Add(1)
-	c.countFrame(&parakvv1.ResponseFrame{})
+	c.roundTripMeter.observeFrame(c.lastRequestID.Load() > 0)
 	requireEqual(t, "minimum", c.getMinRoundTrip(), time.Hour)
 }

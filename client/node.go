@@ -22,8 +22,6 @@ type node struct {
 	nextAddressIndex atomic.Int64
 	// connection is nil while the node is not connected.
 	connection atomic.Pointer[connection]
-	// uploadConnection is nil, or the latest connection that was replaced by one to the same node.
-	uploadConnection atomic.Pointer[connection]
 	// isSlow is from the latest frame of its current connection. Pings keep it current.
 	isSlow atomic.Bool
 	// onSlow is called when isSlow becomes true, and at each tick at which a slow node is suspected. It is set before the first connection.

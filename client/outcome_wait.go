@@ -120,7 +120,7 @@ func (p *pool) hasResponsiveNode() bool {
 	for _, nodes := range p.routes.Load().listTiers() {
 		if slices.ContainsFunc(nodes, func(node *node) bool {
 			connection := node.connection.Load()
-			return connection != nil && connection.isResponsive()
+			return connection != nil && !connection.suspected.Load()
 		}) {
 			return true
 		}

@@ -40,12 +40,6 @@ func (c *connection) waitForOverdueCommit(call *call, deadline time.Time) (isCom
 	}
 }
 
-func (c *connection) hasOverdueCommits() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.overdueCommits) > 0
-}
-
 // releaseOverdueCommits ends the waits whose limit is not after clusterTime, in the order of their start.
 func (c *connection) releaseOverdueCommits(clusterTime uint64) {
 	c.mutex.Lock()
@@ -53,14 +47,6 @@ func (c *connection) releaseOverdueCommits(clusterTime uint64) {
 	for len(c.overdueCommits) > 0 && c.overdueCommits[0].limitMicroseconds <= clusterTime>>parakvv1.TimestampNodeBits {
 		close(c.overdueCommits[0].released)
 		c.overdueCommits = c.overdueCommits[1:]
-	}
-}
-
-// releaseCommitsBehindDownload uses the local bound of cluster time, because no frame completes. Without a
-// free connection for their outcome queries, the commits keep waiting: they could otherwise become ambiguous.
-func (c *connection) releaseCommitsBehindDownload(pool *pool) {
-	if other := pool.pickFast(pool.routes.Load(), c.node); other != nil && !other.isBlockedByDownload.Load() {
-		c.releaseOverdueCommits(c.clock.readMicroseconds() << parakvv1.TimestampNodeBits)
 	}
 }
 

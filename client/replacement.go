@@ -39,11 +39,7 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 	result := p.runInBackground(current)
 	var dialedAt time.Time
 	for dialCount := 0; sleepFor(current.ctx, replacementBackoff.computeDelay(max(dialCount-quickReplacementCount, 0))) == nil; {
-		current.updateUploadOverlap()
-		// Without progress frames, the node behind a load balancer may be silent.
-		needsAnotherNode := current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load() ||
-			(current.isBlockedByUpload.Load() && !current.isResponsive())
-		needsReplacement := (needsAnotherNode && current.node.isEndpoint) || current.needsSecondConnection()
+		needsReplacement := current.node.isEndpoint && (current.hasRefused.Swap(false) || current.isSlow.Load() || current.isDraining.Load() || current.isStalled.Load())
 		if !needsReplacement || p.pickFast(p.routes.Load(), current.node) != nil {
 			if time.Since(dialedAt) >= replacementResetDelay {
 				dialCount = 0
@@ -57,9 +53,6 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 			continue
 		}
 		candidateResult := p.runInBackground(candidate)
-		if candidate.identity.NodeId == current.identity.NodeId {
-			current.node.uploadConnection.Store(current)
-		}
 		if p.addConnection(candidate) != nil {
 			candidate.cancel(nil)
 		} else {
@@ -69,9 +62,9 @@ func (p *pool) runWithReplacements(ctx context.Context, current *connection) err
 	return <-result
 }
 
-// checkReplacement takes a frame of the candidate. A second connection to the same node helps only behind an upload.
+// checkReplacement takes a frame of the candidate.
 func (c *connection) checkReplacement(frame *parakvv1.ResponseFrame) error {
-	if frame.NodeIsSlow || frame.NodeIsDraining || (frame.NodeId == c.identity.NodeId && !c.needsSecondConnection()) {
+	if frame.NodeIsSlow || frame.NodeIsDraining || frame.NodeId == c.identity.NodeId {
 		return errors.New("the node is slow, draining or already connected")
 	}
 	return nil

@@ -83,9 +83,7 @@ type attemptState struct {
 	persistent bool
 	// uploadTimeout extends each attempt of a large batch. It is zero for any other call.
 	uploadTimeout time.Duration
-	// isUpload is set for a large batch, and for a transaction whose first step is large.
-	isUpload bool
-	priority uint64
+	priority      uint64
 	// conflictKeys have aborted earlier attempts.
 	conflictKeys map[string]struct{}
 	// node got the latest attempt. The next attempt prefers another node.
@@ -107,9 +105,6 @@ func (s *attemptState) pickConnection(ctx context.Context, pool *pool) (*connect
 	}
 	if (s.unavailableCount+1)%fallbackAttemptInterval == 0 {
 		connection = cmp.Or(pool.pickFallback(s.node), connection)
-	}
-	if s.isUpload {
-		connection = pool.redirectUpload(connection, s.node)
 	}
 	s.node = connection.node
 	switch activeCallCount := connection.activeCallCount.Load(); {

@@ -64,19 +64,39 @@ func (c *connection) sendQueued() error {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	frame := c.unsentFrame
-	if c.unsentFrame = nil; frame == nil {
-		frame = c.takeFrame()
-	}
-	for ; frame != nil; frame = c.takeFrame() {
-		c.isWriting.Store(true)
-		err := c.stream.sendFrame(frame.bytes)
-		if c.isWriting.Store(false); err != nil {
-			// No caller may write after a partial frame.
-			c.unsentFrame = frame
+	c.unsentFrame = nil
+	// Frames and chunks alternate, so that neither starves the other.
+	for {
+		if frame == nil {
+			frame = c.takeFrame()
+		}
+		if err := c.writeFrame(frame); err != nil {
 			return err
 		}
-		frame.release()
+		chunk := c.takeChunk()
+		if frame == nil && chunk == nil {
+			return nil
+		}
+		if err := c.writeFrame(chunk); err != nil {
+			return err
+		}
+		frame = nil
 	}
+}
+
+// writeFrame requires sendMutex, and accepts a nil frame.
+func (c *connection) writeFrame(frame *byteBuffer) error {
+	if frame == nil {
+		return nil
+	}
+	c.isWriting.Store(true)
+	defer c.isWriting.Store(false)
+	if err := c.stream.sendFrame(frame.bytes); err != nil {
+		// No caller may write after a partial frame.
+		c.unsentFrame = frame
+		return err
+	}
+	frame.release()
 	return nil
 }
 
@@ -89,6 +109,10 @@ func (c *connection) takeFrame() *byteBuffer {
 		c.pingRequested, c.roundTripMeter.pingSentAt = false, time.Now()
 		return encodeFrame(nil, 0)
 	}
+	if c.needsAcknowledgement {
+		c.needsAcknowledgement = false
+		return encodeFields(&parakvv1.RequestFrame{ReceivedChunkBytes: c.receivedChunkBytes})
+	}
 	if len(c.queue) == 0 {
 		return nil
 	}
@@ -99,23 +123,32 @@ func (c *connection) takeFrame() *byteBuffer {
 			break
 		}
 		takenCount++
-		if call.state == callQueued && !call.sendDeadline.IsZero() && now.After(call.sendDeadline) {
-			c.activeCallCount.Add(-1)
-			call.state = callDropped
-			call.complete(nil, errCommitTooLate)
-			continue
+		switch {
+		case call.state == callDropped || call.isOverdue(now):
+			c.dropCall(call)
+		case !c.moveToUpload(call):
+			c.markSent(call, now)
+			calls = append(calls, call)
+			frameBytes += framedBytes
 		}
-		if call.state == callDropped {
-			c.activeCallCount.Add(-1)
-			continue
-		}
-		call.state, call.sentAt = callSent, now
-		c.sent[call.id] = call
-		c.largeSentBytes += call.countLargeBytes()
-		calls = append(calls, call)
-		frameBytes += framedBytes
 	}
 	frame := encodeFrame(calls, frameBytes)
 	c.queue = slices.Delete(c.queue, 0, takenCount)
 	return frame
+}
+
+// dropCall takes a call that is overdue, or whose caller has left. It requires mutex.
+func (c *connection) dropCall(call *call) {
+	c.activeCallCount.Add(-1)
+	if call.state == callQueued {
+		call.state = callDropped
+		call.complete(nil, errCommitTooLate)
+	}
+}
+
+// markSent requires mutex.
+func (c *connection) markSent(call *call, now time.Time) {
+	call.state, call.sentAt = callSent, now
+	c.sent[call.id] = call
+	c.largeSentBytes += call.countLargeBytes()
 }

@@ -34,8 +34,6 @@ type trafficSample struct {
 	receivedByteCount  int64
 	hasActiveCalls     bool
 	largeSentBytes     int
-	responseCount      int
-	progressFrameCount int
 	// roundTripTickCount ticks pass before any response to a ping can arrive.
 	roundTripTickCount int
 	// isClientLate is set if this process has not sent its ping, or not read what has arrived.
@@ -62,17 +60,11 @@ type silenceDetector struct {
 	// stallTickCount counts the ticks with isClusterStalled, which quietTickCount leaves out.
 	stallTickCount int
 	pingSent       bool
-	// partialFrameTickCount counts the ticks with progress since the latest complete frame.
-	partialFrameTickCount int
 }
 
 func (d *silenceDetector) observeTick(sample trafficSample) silenceResult {
-	if sample.receivedFrameCount != d.lastProgress.receivedFrameCount {
+	if sample.receivedFrameCount != d.lastProgress.receivedFrameCount || sample.receivedByteCount-d.lastProgress.receivedByteCount >= progressBytes {
 		*d = silenceDetector{lastProgress: sample}
-		return resultHealthy
-	}
-	if sample.receivedByteCount-d.lastProgress.receivedByteCount >= progressBytes {
-		*d = silenceDetector{lastProgress: sample, partialFrameTickCount: d.partialFrameTickCount + 1}
 		return resultHealthy
 	}
 	switch {
@@ -112,8 +104,6 @@ func (c *connection) monitorSilence(pool *pool) error {
 	ticker := time.NewTicker(silenceTimeout / silenceTickCount)
 	defer ticker.Stop()
 	var detector silenceDetector
-	var upload uploadDetector
-	defer c.hasUploadProgress.Store(false)
 	for replacedTickCount := 0; ; {
 		select {
 		case <-c.ctx.Done():
@@ -142,12 +132,7 @@ func (c *connection) monitorSilence(pool *pool) error {
 		if wasLate && !detector.pingSent {
 			pool.recordLateResponse()
 		}
-		if c.isBlockedByDownload.Store(detector.partialFrameTickCount >= silenceTickCount); c.isBlockedByDownload.Load() && c.hasOverdueCommits() {
-			c.releaseCommitsBehindDownload(pool)
-		}
-		blockedTickCount := upload.observeTick(sample)
-		c.hasUploadProgress.Store(blockedTickCount > 0)
-		c.isBlockedByUpload.Store((result == resultStalled && sample.largeSentBytes > 0) || blockedTickCount >= silenceTickCount)
+		c.isStalled.Store(result == resultStalled && sample.largeSentBytes > 0)
 		switch result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)
@@ -161,17 +146,13 @@ func (c *connection) monitorSilence(pool *pool) error {
 		case resultSendPing:
 			c.requestPing()
 		default:
-			if c.suspected.Store(result == resultSuspected || blockedTickCount >= suspectTickCount); result == resultSuspected && c.node.isSlow.Load() {
+			c.suspected.Store(result == resultSuspected)
+			if result == resultSuspected && c.node.isSlow.Load() {
 				c.node.onSlow()
-			}
-			if blockedTickCount >= silenceTickCount && pool.pickFast(pool.routes.Load(), nil) != nil {
-				c.failSmallCalls()
 			}
 		}
 	}
 }
-
-func (c *connection) isResponsive() bool { return !c.suspected.Load() || c.hasUploadProgress.Load() }
 
 func (c *connection) sampleTraffic(awaitsPingResponse bool) trafficSample {
 	// The counters are read last, so that bytes that leave the socket meanwhile are not missed.
@@ -187,8 +168,6 @@ func (c *connection) sampleTraffic(awaitsPingResponse bool) trafficSample {
 		receivedByteCount:  c.receivedByteCount.Load(),
 		hasActiveCalls:     c.activeCallCount.Load() > 0 || isProbed,
 		largeSentBytes:     c.largeSentBytes,
-		responseCount:      c.responseCount,
-		progressFrameCount: c.progressFrameCount,
 		isClientLate:       hasUnreadBytes || (c.pingRequested && !c.isWriting.Load()),
 	}
 }
@@ -208,7 +187,7 @@ func (p *pool) probeOtherNodes(suspectedNode *node) (isClusterStalled bool) {
 		for _, node := range nodes {
 			if connection := node.connection.Load(); connection != nil && node != suspectedNode {
 				connection.isProbed.Store(true)
-				if connectedCount++; !connection.isResponsive() {
+				if connectedCount++; connection.suspected.Load() {
 					suspectedCount++
 				}
 			}

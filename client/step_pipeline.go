@@ -133,7 +133,6 @@ func (p *stepPipeline) limitContext(ctx context.Context) (context.Context, conte
 func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakvv1.TransactionStep) error {
 	ctx, cancel := p.limitContext(ctx)
 	defer cancel()
-	p.state.isUpload = step.SizeVT() > largeRequestBytes
 	connection, err := p.state.pickConnection(ctx, p.db.pool)
 	if err != nil {
 		return err

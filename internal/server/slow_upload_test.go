@@ -18,31 +18,40 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // startSlowUplink returns the address of a proxy that forwards at most 200 kB/s per connection to endpoint.
 func startSlowUplink(t *testing.T, endpoint string) (address string, forwardedBytes *atomic.Int64) {
+	return startSlowProxy(t, endpoint, true)
+}
+
+// startSlowProxy slows and counts one direction.
+func startSlowProxy(t *testing.T, endpoint string, isUplinkSlow bool) (address string, forwardedBytes *atomic.Int64) {
 	forwardedBytes = new(atomic.Int64)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	forwardConnection := func(socket net.Conn) {
-		defer socket.Close()
 		backend, err := net.Dial("tcp", endpoint)
 		if err != nil {
+			socket.Close()
 			return
 		}
+		slowSource, slowTarget := socket, backend
+		if !isUplinkSlow {
+			slowSource, slowTarget = backend, socket
+		}
 		go func() {
-			defer backend.Close()
+			defer slowTarget.Close()
 			buffer := make([]byte, 4000)
-			for byteCount, err := socket.Read(buffer); err == nil; byteCount, err = socket.Read(buffer) {
-				_, _ = backend.Write(buffer[:byteCount])
+			for byteCount, err := slowSource.Read(buffer); err == nil; byteCount, err = slowSource.Read(buffer) {
+				_, _ = slowTarget.Write(buffer[:byteCount])
 				forwardedBytes.Add(int64(byteCount))
 				time.Sleep(20 * time.Millisecond)
 			}
 		}()
-		_, _ = io.Copy(socket, backend)
+		defer slowSource.Close()
+		_, _ = io.Copy(slowSource, slowTarget)
 	}
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
@@ -134,7 +143,7 @@ func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 			defer cancel()
 			address, forwardedBytes := startSlowUplink(t, sharedCluster.Endpoints[0])
-			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC})
+			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: usesGRPC, IdleTimeout: conditionTimeout})
 			requireNoError(t, err)
 			var upload sync.WaitGroup
 			defer upload.Wait()
@@ -151,11 +160,45 @@ func TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint(t *testing.T) {
 			requireNoError(t, getError(db.CommitBatch(ctx, client.PutIfAbsent(key("a"), []byte("v")))))
 			requireNoError(t, getError(db.Get(ctx, key("a"))))
 			requireNoError(t, getError(db.RunTransaction(ctx, func(txn *client.Transaction) error { return txn.Put(ctx, key("a"), []byte("w")) })))
+			requireNoError(t, getError(earlier.Get(ctx, key("2"))))
 			if byteCount := forwardedBytes.Load(); byteCount >= uploadBytes {
 				t.Errorf("the small calls ended only at forwarded_bytes=%d, after the upload", byteCount)
 			}
-			violation := getError(earlier.Get(newTimeoutContext(t, time.Second), key("2")))
-			testcheck.ExpectFailure(t, "An open Go transaction waits behind a slow upload", violation)
+		})
+	}
+}
+
+func TestSmallCallsOvertakeDownloadsFromTheOnlyEndpoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		usesGRPC             bool
+		valueBytes, getCount int
+	}{
+		"direct": {false, parakvv1.MaxValueBytes, 8}, "gRPC": {true, parakvv1.MaxValueBytes, 8}, "many responses": {false, 10_000, 800},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, key := newTimeoutContext(t, conditionTimeout), newKeyFactory()
+			address, forwardedBytes := startSlowProxy(t, sharedCluster.Endpoints[0], false)
+			db, err := client.Connect(ctx, client.Config{Endpoints: []string{address}, DisableDiscovery: true, DisableDirectStream: test.usesGRPC})
+			requireNoError(t, err)
+			var downloads sync.WaitGroup
+			defer downloads.Wait()
+			defer db.Close()
+			requireNoError(t, getError(db.Put(ctx, key("large"), make([]byte, test.valueBytes))))
+			for range test.getCount {
+				downloads.Go(func() { _, _ = db.Get(ctx, key("large")) })
+			}
+			waitUntil(t, func() error {
+				if byteCount := forwardedBytes.Load(); byteCount < 100_000 {
+					return fmt.Errorf("forwarded_bytes=%d", byteCount)
+				}
+				return nil
+			})
+			requireNoError(t, getError(db.CommitBatch(ctx, client.PutIfAbsent(key("a"), []byte("v")))))
+			requireNoError(t, getError(db.RunTransaction(ctx, func(txn *client.Transaction) error { return getError(txn.Get(ctx, key("a"))) })))
+			// All downloads take 40 s.
+			if byteCount := forwardedBytes.Load(); byteCount >= int64(test.getCount*test.valueBytes/2) {
+				t.Errorf("the small calls ended only at forwarded_bytes=%d", byteCount)
+			}
 		})
 	}
 }

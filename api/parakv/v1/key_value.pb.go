@@ -2445,9 +2445,17 @@ type RequestFrame struct {
 	// a large frame keep arriving. A ping would wait behind those bytes.
 	AcceptsProgressFrames bool `protobuf:"varint,2,opt,name=accepts_progress_frames,json=acceptsProgressFrames,proto3" json:"accepts_progress_frames,omitempty"`
 	// Labels the stream's transactions for operators, from this frame on. It is cut to 128 bytes.
-	ClientName    string `protobuf:"bytes,3,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClientName string `protobuf:"bytes,3,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
+	// From this frame on, the node may send responses with over 4 KiB of rows in chunks. Later
+	// responses overtake those, also in one transaction. The client must acknowledge every chunk.
+	AcceptsChunks bool `protobuf:"varint,4,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
+	// A part of an encoded RequestFrame, whose requests start when its last part arrives. Send
+	// it only to a node that accepts_chunks, and in a frame without requests.
+	Chunk *Chunk `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The size of the data of all chunks that the client has received. A frame that sets it is no ping.
+	ReceivedChunkBytes uint64 `protobuf:"varint,6,opt,name=received_chunk_bytes,json=receivedChunkBytes,proto3" json:"received_chunk_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RequestFrame) Reset() {
@@ -2501,6 +2509,81 @@ func (x *RequestFrame) GetClientName() string {
 	return ""
 }
 
+func (x *RequestFrame) GetAcceptsChunks() bool {
+	if x != nil {
+		return x.AcceptsChunks
+	}
+	return false
+}
+
+func (x *RequestFrame) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *RequestFrame) GetReceivedChunkBytes() uint64 {
+	if x != nil {
+		return x.ReceivedChunkBytes
+	}
+	return 0
+}
+
+// Chunk is a part of a large frame. Other frames may pass between its parts, but no part of another frame.
+type Chunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Set in the first part. That discards an incomplete frame, and so does a chunk without data.
+	MessageBytes  uint32 `protobuf:"varint,2,opt,name=message_bytes,json=messageBytes,proto3" json:"message_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chunk) Reset() {
+	*x = Chunk{}
+	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chunk) ProtoMessage() {}
+
+func (x *Chunk) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
+func (*Chunk) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Chunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Chunk) GetMessageBytes() uint32 {
+	if x != nil {
+		return x.MessageBytes
+	}
+	return 0
+}
+
 type ResponseFrame struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Responses   []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2528,13 +2611,18 @@ type ResponseFrame struct {
 	// Nodes that have just become silent toward both other zones. A client need not wait
 	// for its own timeout before it closes a stream on which such a node does not respond.
 	FailedNodeIds []uint32 `protobuf:"varint,12,rep,packed,name=failed_node_ids,json=failedNodeIds,proto3" json:"failed_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These three are as in RequestFrame, for the other direction. The node sets accepts_chunks
+	// once the client has, and its chunks encode a ResponseFrame that has only responses.
+	AcceptsChunks      bool   `protobuf:"varint,20,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
+	Chunk              *Chunk `protobuf:"bytes,21,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	ReceivedChunkBytes uint64 `protobuf:"varint,22,opt,name=received_chunk_bytes,json=receivedChunkBytes,proto3" json:"received_chunk_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResponseFrame) Reset() {
 	*x = ResponseFrame{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2634,7 @@ func (x *ResponseFrame) String() string {
 func (*ResponseFrame) ProtoMessage() {}
 
 func (x *ResponseFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[29]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2647,7 @@ func (x *ResponseFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseFrame.ProtoReflect.Descriptor instead.
 func (*ResponseFrame) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{29}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResponseFrame) GetResponses() []*Response {
@@ -2646,6 +2734,27 @@ func (x *ResponseFrame) GetFailedNodeIds() []uint32 {
 	return nil
 }
 
+func (x *ResponseFrame) GetAcceptsChunks() bool {
+	if x != nil {
+		return x.AcceptsChunks
+	}
+	return false
+}
+
+func (x *ResponseFrame) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *ResponseFrame) GetReceivedChunkBytes() uint64 {
+	if x != nil {
+		return x.ReceivedChunkBytes
+	}
+	return 0
+}
+
 type FailedCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the operation among all operations of the transaction.
@@ -2668,7 +2777,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2789,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[30]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2802,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{30}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FailedCondition) GetOperationIndex() uint32 {
@@ -2763,7 +2872,7 @@ type ExceededLimit struct {
 
 func (x *ExceededLimit) Reset() {
 	*x = ExceededLimit{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2884,7 @@ func (x *ExceededLimit) String() string {
 func (*ExceededLimit) ProtoMessage() {}
 
 func (x *ExceededLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[31]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2897,7 @@ func (x *ExceededLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExceededLimit.ProtoReflect.Descriptor instead.
 func (*ExceededLimit) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{31}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExceededLimit) GetName() string {
@@ -2833,7 +2942,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_parakv_v1_key_value_proto_msgTypes[32]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2954,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_key_value_proto_msgTypes[32]
+	mi := &file_parakv_v1_key_value_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2967,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{32}
+	return file_parakv_v1_key_value_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Error) GetReason() ErrorReason {
@@ -3079,12 +3188,18 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\vget_outcome\x18\a \x01(\v2\x1d.parakv.v1.GetOutcomeResponseH\x00R\n" +
 	"getOutcome\x128\n" +
 	"\x04step\x18\b \x01(\v2\".parakv.v1.TransactionStepResponseH\x00R\x04stepB\x06\n" +
-	"\x04body\"\x97\x01\n" +
+	"\x04body\"\x98\x02\n" +
 	"\fRequestFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.parakv.v1.RequestR\brequests\x126\n" +
 	"\x17accepts_progress_frames\x18\x02 \x01(\bR\x15acceptsProgressFrames\x12\x1f\n" +
 	"\vclient_name\x18\x03 \x01(\tR\n" +
-	"clientName\"\xe2\x03\n" +
+	"clientName\x12%\n" +
+	"\x0eaccepts_chunks\x18\x04 \x01(\bR\racceptsChunks\x12&\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.parakv.v1.ChunkR\x05chunk\x120\n" +
+	"\x14received_chunk_bytes\x18\x06 \x01(\x04R\x12receivedChunkBytes\"@\n" +
+	"\x05Chunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
+	"\rmessage_bytes\x18\x02 \x01(\rR\fmessageBytes\"\xe3\x04\n" +
 	"\rResponseFrame\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.parakv.v1.ResponseR\tresponses\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x04R\vclusterTime\x12%\n" +
@@ -3100,7 +3215,10 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"cluster_id\x18\n" +
 	" \x01(\x06R\tclusterId\x12(\n" +
 	"\x10node_is_draining\x18\v \x01(\bR\x0enodeIsDraining\x12&\n" +
-	"\x0ffailed_node_ids\x18\f \x03(\rR\rfailedNodeIds\"\xf9\x02\n" +
+	"\x0ffailed_node_ids\x18\f \x03(\rR\rfailedNodeIds\x12%\n" +
+	"\x0eaccepts_chunks\x18\x14 \x01(\bR\racceptsChunks\x12&\n" +
+	"\x05chunk\x18\x15 \x01(\v2\x10.parakv.v1.ChunkR\x05chunk\x120\n" +
+	"\x14received_chunk_bytes\x18\x16 \x01(\x04R\x12receivedChunkBytes\"\xf9\x02\n" +
 	"\x0fFailedCondition\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12?\n" +
 	"\x0eoperation_type\x18\x02 \x01(\x0e2\x18.parakv.v1.OperationTypeR\roperationType\x125\n" +
@@ -3190,7 +3308,7 @@ func file_parakv_v1_key_value_proto_rawDescGZIP() []byte {
 }
 
 var file_parakv_v1_key_value_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_parakv_v1_key_value_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_parakv_v1_key_value_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_parakv_v1_key_value_proto_goTypes = []any{
 	(OperationType)(0),                  // 0: parakv.v1.OperationType
 	(CommitProtocol)(0),                 // 1: parakv.v1.CommitProtocol
@@ -3226,10 +3344,11 @@ var file_parakv_v1_key_value_proto_goTypes = []any{
 	(*Request)(nil),                     // 31: parakv.v1.Request
 	(*Response)(nil),                    // 32: parakv.v1.Response
 	(*RequestFrame)(nil),                // 33: parakv.v1.RequestFrame
-	(*ResponseFrame)(nil),               // 34: parakv.v1.ResponseFrame
-	(*FailedCondition)(nil),             // 35: parakv.v1.FailedCondition
-	(*ExceededLimit)(nil),               // 36: parakv.v1.ExceededLimit
-	(*Error)(nil),                       // 37: parakv.v1.Error
+	(*Chunk)(nil),                       // 34: parakv.v1.Chunk
+	(*ResponseFrame)(nil),               // 35: parakv.v1.ResponseFrame
+	(*FailedCondition)(nil),             // 36: parakv.v1.FailedCondition
+	(*ExceededLimit)(nil),               // 37: parakv.v1.ExceededLimit
+	(*Error)(nil),                       // 38: parakv.v1.Error
 }
 var file_parakv_v1_key_value_proto_depIdxs = []int32{
 	0,  // 0: parakv.v1.Operation.type:type_name -> parakv.v1.OperationType
@@ -3260,7 +3379,7 @@ var file_parakv_v1_key_value_proto_depIdxs = []int32{
 	22, // 25: parakv.v1.Request.open_snapshot:type_name -> parakv.v1.OpenSnapshotRequest
 	24, // 26: parakv.v1.Request.get_outcome:type_name -> parakv.v1.GetOutcomeRequest
 	29, // 27: parakv.v1.Request.step:type_name -> parakv.v1.TransactionStep
-	37, // 28: parakv.v1.Response.error:type_name -> parakv.v1.Error
+	38, // 28: parakv.v1.Response.error:type_name -> parakv.v1.Error
 	16, // 29: parakv.v1.Response.commit_batch:type_name -> parakv.v1.CommitResponse
 	19, // 30: parakv.v1.Response.get:type_name -> parakv.v1.GetResponse
 	21, // 31: parakv.v1.Response.scan:type_name -> parakv.v1.ScanResponse
@@ -3268,35 +3387,37 @@ var file_parakv_v1_key_value_proto_depIdxs = []int32{
 	25, // 33: parakv.v1.Response.get_outcome:type_name -> parakv.v1.GetOutcomeResponse
 	30, // 34: parakv.v1.Response.step:type_name -> parakv.v1.TransactionStepResponse
 	31, // 35: parakv.v1.RequestFrame.requests:type_name -> parakv.v1.Request
-	32, // 36: parakv.v1.ResponseFrame.responses:type_name -> parakv.v1.Response
-	0,  // 37: parakv.v1.FailedCondition.operation_type:type_name -> parakv.v1.OperationType
-	4,  // 38: parakv.v1.FailedCondition.failure:type_name -> parakv.v1.ConditionFailure
-	3,  // 39: parakv.v1.Error.reason:type_name -> parakv.v1.ErrorReason
-	35, // 40: parakv.v1.Error.condition:type_name -> parakv.v1.FailedCondition
-	36, // 41: parakv.v1.Error.limit:type_name -> parakv.v1.ExceededLimit
-	11, // 42: parakv.v1.KeyValue.GetCluster:input_type -> parakv.v1.GetClusterRequest
-	13, // 43: parakv.v1.KeyValue.CreateTransactionId:input_type -> parakv.v1.CreateTransactionIdRequest
-	15, // 44: parakv.v1.KeyValue.CommitBatch:input_type -> parakv.v1.CommitBatchRequest
-	18, // 45: parakv.v1.KeyValue.Get:input_type -> parakv.v1.GetRequest
-	20, // 46: parakv.v1.KeyValue.Scan:input_type -> parakv.v1.ScanRequest
-	22, // 47: parakv.v1.KeyValue.OpenSnapshot:input_type -> parakv.v1.OpenSnapshotRequest
-	24, // 48: parakv.v1.KeyValue.GetOutcome:input_type -> parakv.v1.GetOutcomeRequest
-	29, // 49: parakv.v1.KeyValue.Transact:input_type -> parakv.v1.TransactionStep
-	33, // 50: parakv.v1.KeyValue.Multiplex:input_type -> parakv.v1.RequestFrame
-	12, // 51: parakv.v1.KeyValue.GetCluster:output_type -> parakv.v1.GetClusterResponse
-	14, // 52: parakv.v1.KeyValue.CreateTransactionId:output_type -> parakv.v1.CreateTransactionIdResponse
-	16, // 53: parakv.v1.KeyValue.CommitBatch:output_type -> parakv.v1.CommitResponse
-	19, // 54: parakv.v1.KeyValue.Get:output_type -> parakv.v1.GetResponse
-	21, // 55: parakv.v1.KeyValue.Scan:output_type -> parakv.v1.ScanResponse
-	23, // 56: parakv.v1.KeyValue.OpenSnapshot:output_type -> parakv.v1.OpenSnapshotResponse
-	25, // 57: parakv.v1.KeyValue.GetOutcome:output_type -> parakv.v1.GetOutcomeResponse
-	30, // 58: parakv.v1.KeyValue.Transact:output_type -> parakv.v1.TransactionStepResponse
-	34, // 59: parakv.v1.KeyValue.Multiplex:output_type -> parakv.v1.ResponseFrame
-	51, // [51:60] is the sub-list for method output_type
-	42, // [42:51] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	34, // 36: parakv.v1.RequestFrame.chunk:type_name -> parakv.v1.Chunk
+	32, // 37: parakv.v1.ResponseFrame.responses:type_name -> parakv.v1.Response
+	34, // 38: parakv.v1.ResponseFrame.chunk:type_name -> parakv.v1.Chunk
+	0,  // 39: parakv.v1.FailedCondition.operation_type:type_name -> parakv.v1.OperationType
+	4,  // 40: parakv.v1.FailedCondition.failure:type_name -> parakv.v1.ConditionFailure
+	3,  // 41: parakv.v1.Error.reason:type_name -> parakv.v1.ErrorReason
+	36, // 42: parakv.v1.Error.condition:type_name -> parakv.v1.FailedCondition
+	37, // 43: parakv.v1.Error.limit:type_name -> parakv.v1.ExceededLimit
+	11, // 44: parakv.v1.KeyValue.GetCluster:input_type -> parakv.v1.GetClusterRequest
+	13, // 45: parakv.v1.KeyValue.CreateTransactionId:input_type -> parakv.v1.CreateTransactionIdRequest
+	15, // 46: parakv.v1.KeyValue.CommitBatch:input_type -> parakv.v1.CommitBatchRequest
+	18, // 47: parakv.v1.KeyValue.Get:input_type -> parakv.v1.GetRequest
+	20, // 48: parakv.v1.KeyValue.Scan:input_type -> parakv.v1.ScanRequest
+	22, // 49: parakv.v1.KeyValue.OpenSnapshot:input_type -> parakv.v1.OpenSnapshotRequest
+	24, // 50: parakv.v1.KeyValue.GetOutcome:input_type -> parakv.v1.GetOutcomeRequest
+	29, // 51: parakv.v1.KeyValue.Transact:input_type -> parakv.v1.TransactionStep
+	33, // 52: parakv.v1.KeyValue.Multiplex:input_type -> parakv.v1.RequestFrame
+	12, // 53: parakv.v1.KeyValue.GetCluster:output_type -> parakv.v1.GetClusterResponse
+	14, // 54: parakv.v1.KeyValue.CreateTransactionId:output_type -> parakv.v1.CreateTransactionIdResponse
+	16, // 55: parakv.v1.KeyValue.CommitBatch:output_type -> parakv.v1.CommitResponse
+	19, // 56: parakv.v1.KeyValue.Get:output_type -> parakv.v1.GetResponse
+	21, // 57: parakv.v1.KeyValue.Scan:output_type -> parakv.v1.ScanResponse
+	23, // 58: parakv.v1.KeyValue.OpenSnapshot:output_type -> parakv.v1.OpenSnapshotResponse
+	25, // 59: parakv.v1.KeyValue.GetOutcome:output_type -> parakv.v1.GetOutcomeResponse
+	30, // 60: parakv.v1.KeyValue.Transact:output_type -> parakv.v1.TransactionStepResponse
+	35, // 61: parakv.v1.KeyValue.Multiplex:output_type -> parakv.v1.ResponseFrame
+	53, // [53:62] is the sub-list for method output_type
+	44, // [44:53] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_key_value_proto_init() }
@@ -3339,7 +3460,7 @@ func file_parakv_v1_key_value_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_key_value_proto_rawDesc), len(file_parakv_v1_key_value_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

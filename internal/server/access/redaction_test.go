@@ -68,6 +68,8 @@ var reviewedFields = []string{
 	"Operation.key", "GetRequest.keys", "Span.start", "Span.end", "RowSelection.prefix",
 	// These select no row.
 	"Operation.value", "ScanRequest.page_token", "CreateTransactionIdRequest.record_key", "ListRangesRequest.start",
+	// This is a part of a RequestFrame, whose requests are authorized once it is complete.
+	"Chunk.data",
 }
 
 func TestEachFieldThatMayHoldAKeyWasReviewed(t *testing.T) {

@@ -92,7 +92,7 @@ func (f *Frontend) ServeDirectStream(connection net.Conn, caller *access.Caller)
 		return
 	}
 	loop := int(f.directStreamSerial.Add(1) % int64(len(b.pollers)))
-	stream := &directStream{requestStream: requestStream{readingLoop: loop}, poller: b.pollers[loop]}
+	stream := &directStream{requestStream: requestStream{readingLoop: loop}, poller: b.pollers[loop], requests: decodedFrame{mayAliasChunk: true}}
 	if stream.socket, err = stream.poller.Adopt(connection); err != nil {
 		return
 	}
@@ -194,6 +194,13 @@ func (s *directStream) decodeFrames(byteCount int, submit func(*decodedFrame)) e
 		}
 		if err := s.requests.decodeValidated(body[:frameBytes]); err != nil {
 			return err
+		}
+		if chunk := s.requests.chunk; chunk != nil {
+			completed, err := s.receiveChunk(chunk)
+			if err != nil {
+				return err
+			}
+			s.largeFrame = completed
 		}
 		submit(&s.requests)
 		remaining = body[frameBytes:]

@@ -21,11 +21,16 @@ const (
 	// flowControlBytes bounds what gRPC buffers for a stream that is not being read.
 	flowControlBytes        = 4 << 20
 	maxStreamsPerConnection = 4096
-	// maxCallCount bounds the goroutines and metadata of the calls on all connections.
-	maxCallCount = 1 << 15
+	// maxCallCount bounds the goroutines and metadata of the calls on all connections. Its refusal precedes the message with
+	// the transaction ID, so it is not definite. Requests get the definite OVERLOADED from shedCallCount on, which ends them quickly.
+	maxCallCount  = 1 << 15
+	shedCallCount = maxCallCount / 2
 	// maxHeaderBytes limits the metadata of a call.
 	maxHeaderBytes = 16 << 10
 )
+
+var errTooManyCalls = buildStatus(codes.ResourceExhausted, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+	"the request was not executed, because the node has max_call_count=%d gRPC calls in progress", maxCallCount))
 
 // NewGRPCServer returns a server with the KeyValue service, for a listener.PortSplitter. interceptCall wraps the handlers of unary calls.
 func (f *Frontend) NewGRPCServer(interceptCall grpc.UnaryServerInterceptor) *grpc.Server {
@@ -59,8 +64,7 @@ func (f *Frontend) NewGRPCServer(interceptCall grpc.UnaryServerInterceptor) *grp
 func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	connection := getConnection(ctx)
 	if f.callCount.Load() >= maxCallCount && connection.callCount.Load() > 0 {
-		// The status is not a definite failure, because another node may have received the same commit.
-		return ctx, status.Errorf(codes.Unavailable, "the node has max_call_count=%d gRPC calls in progress", maxCallCount)
+		return ctx, errTooManyCalls
 	}
 	ctx, err := admitCall(ctx, call)
 	if err == nil {

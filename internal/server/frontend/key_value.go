@@ -2,10 +2,12 @@ package frontend
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
@@ -15,6 +17,8 @@ import (
 type keyValueService struct {
 	parakvv1.UnimplementedKeyValueServer
 	frontend *Frontend
+	// requestCount counts the unary requests that have no response.
+	requestCount atomic.Int64
 }
 
 func (s *keyValueService) executeRequest(ctx context.Context, request *parakvv1.Request) (*parakvv1.Response, error) {
@@ -26,6 +30,11 @@ func (s *keyValueService) submitRequest(ctx context.Context, request *parakvv1.R
 	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return nil, makeAmbiguous(err, request.GetTransactionID())
+	}
+	defer s.requestCount.Add(-1)
+	if s.requestCount.Add(1) > shedCallCount && rejection == nil && !node.ReleasesLocks(request) {
+		s.frontend.Metrics.Count(metrics.RequestShed)
+		rejection = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the node is overloaded: it has max_unary_request_count=%d requests in progress", shedCallCount)
 	}
 	return b.executeRequest(ctx, &node.Submission{Request: request, Rejection: rejection})
 }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 )
 
@@ -50,5 +51,9 @@ func (f *largeFrame) decodeRequests() (*decodedFrame, error) {
 	encoded := bytes.Join(f.chunks, nil)
 	// A smaller request is copied, because it would keep the whole frame in memory.
 	frame := &decodedFrame{minAliasingBytes: len(encoded) / 2}
-	return frame, frame.decodeValidated(encoded)
+	err := frame.decodeValidated(encoded)
+	if err == nil && frame.chunk != nil {
+		err = fmt.Errorf("a chunk is inside a chunked frame, or in one above max_frame_bytes=%d", largeFrameBytes)
+	}
+	return frame, err
 }

@@ -44,6 +44,7 @@ func (s *keyValueService) Multiplex(stream parakvv1.KeyValue_MultiplexServer) er
 // stops the client.
 func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestStream) {
 	defer requests.rollBackOpenTransactions()
+	defer requests.discardUpload()
 	var frame decodedFrame
 	limited := limitedMessage{message: &frame}
 	for {
@@ -58,8 +59,28 @@ func receiveFrames(stream parakvv1.KeyValue_MultiplexServer, requests *requestSt
 			requests.fail(status.Error(codes.ResourceExhausted, limited.rejection.Message))
 			return
 		}
-		requests.submitFrame(&frame, true)
+		if err := submitFrameAndChunk(requests, &frame); err != nil {
+			requests.fail(status.Error(codes.Internal, err.Error()))
+			return
+		}
 	}
+}
+
+// submitFrameAndChunk also submits the frame that the chunk of frame completes.
+func submitFrameAndChunk(requests *requestStream, frame *decodedFrame) (err error) {
+	var completed *largeFrame
+	if frame.chunk != nil {
+		completed, err = requests.receiveChunk(frame.chunk)
+	}
+	requests.submitFrame(frame, true)
+	if completed == nil {
+		return err
+	}
+	assembled, err := completed.decodeRequests()
+	if err == nil {
+		requests.submitFrame(assembled, true)
+	}
+	return err
 }
 
 // wakeup is a signal that coalesces while nobody waits for it.

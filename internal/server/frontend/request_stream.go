@@ -66,6 +66,9 @@ type requestStream struct {
 	// client and submissions belong to the receiver.
 	client      *coordinator.Client
 	submissions []*node.Submission
+	// upload is the frame whose chunks are arriving, or nil. It belongs to the receiver too.
+	upload             *largeFrame
+	receivedChunkBytes atomic.Uint64
 	// These three belong to the sender. trailer has the fields that follow the responses,
 	// and endCause is set if the stream ends after taken.
 	taken    []queuedFrame
@@ -80,6 +83,7 @@ type requestStream struct {
 	spareFrames                            []encodedFrame
 	// unsentBytes counts queue and the responses that the sender has taken from it.
 	unsentBytes  int
+	download     chunkedResponses
 	transactions openTransactions
 	// closeCause ends the stream once every request has its response. It is
 	// io.EOF after the client's last frame.
@@ -101,6 +105,7 @@ func (r *requestStream) open(f *Frontend, b *Backend, caller *access.Caller, wak
 	}
 	r.backend, r.caller, r.wakeSender, r.transactions, r.capacityFreed.L = b, *caller, wakeSender, openTransactions{}, &r.mutex
 	r.id, r.metrics, r.pinged = coordinator.StreamID(lastStreamID.Add(1)), f.Metrics, newWakeup()
+	r.download.senderWakeup = newWakeup()
 	b.node.RecordActivity(&r.activity)
 	stopFailing := context.AfterFunc(b.ctx, func() { r.fail(errNodeStopped) })
 	stopClosing := context.AfterFunc(f.Draining, func() { r.closeAfterResponses(errShuttingDown) })
@@ -118,10 +123,11 @@ func (r *requestStream) fail(err error) {
 
 func (r *requestStream) failLocked(err error) {
 	if r.failure == nil {
-		r.failure, r.queue = err, nil
+		r.failure, r.queue, r.download.queue = err, nil, nil
 		r.account.addBytes(-r.unsentBytes)
 	}
 	r.capacityFreed.Signal()
+	r.download.senderWakeup.notify()
 	r.wakeSender()
 }
 
@@ -129,6 +135,7 @@ func (r *requestStream) closeAfterResponses(cause error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.closeCause = cause
+	r.download.senderWakeup.notify()
 	r.wakeSender()
 }
 
@@ -137,6 +144,7 @@ func (r *requestStream) reportProtocolError(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.protocolError, r.closeCause = err.Error(), err
+	r.download.senderWakeup.notify()
 	r.queuePing()
 }
 
@@ -157,7 +165,8 @@ func (r *requestStream) isAtLimit() bool {
 	if len(r.transactions) > 0 {
 		factor = 2
 	}
-	return r.failure == nil && (r.exceedsActiveLimits(factor) || r.unsentBytes > pauseUnsentBytes)
+	// Chunked responses do not count, because they wait for acknowledgements in the input.
+	return r.failure == nil && (r.exceedsActiveLimits(factor) || r.unsentBytes-r.download.unsentBytes > pauseUnsentBytes)
 }
 
 // setInputPaused keeps the heartbeats that the node leaves unread from counting as missing.
@@ -191,7 +200,10 @@ func (r *requestStream) submitFrame(frame *decodedFrame, mayWait bool) {
 	if frame.clientName != "" {
 		r.client, frame.clientName = coordinator.NewClient(frame.clientName, r.client.Address), ""
 	}
-	if len(frame.requests) == 0 {
+	if frame.acceptsChunks || frame.receivedChunkBytes > 0 {
+		r.handleChunkFields(frame)
+	}
+	if len(frame.requests) == 0 && (frame.receivedChunkBytes == 0 || frame.chunk != nil) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.queuePing()

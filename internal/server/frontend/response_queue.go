@@ -24,6 +24,7 @@ type queuedFrame struct {
 	encoded       encodedFrame
 	large         *parakvv1.Response
 	responseBytes int
+	hasChunk      bool
 }
 
 // isLargeRead reports whether response stays valid after its callback, and takes too long to encode on a loop.
@@ -44,7 +45,7 @@ func (f encodedFrame) MarshalToSizedBufferVT(buffer []byte) (int, error) { retur
 // appendMessage requires that messageBytes is the encoded size of message.
 func appendMessage(buffer []byte, message encodableMessage, messageBytes int) []byte {
 	// The spare capacity is for the fields that follow the responses of a frame.
-	const spareBytes = 32
+	const spareBytes = 64
 	buffer = slices.Grow(buffer, messageBytes+spareBytes)[:len(buffer)+messageBytes]
 	if _, err := message.MarshalToSizedBufferVT(buffer[len(buffer)-messageBytes:]); err != nil {
 		panic("encode a response: " + err.Error())
@@ -76,6 +77,11 @@ func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes 
 		return
 	}
 	framedBytes := 1 + protowire.SizeBytes(responseBytes)
+	r.addUnsentBytes(framedBytes)
+	if r.download.isAccepted && !budget.IsSmall(responseBytes) && coordinator.HasRows(response) {
+		r.queueChunkedResponse(queuedFrame{large: response, responseBytes: responseBytes}, framedBytes)
+		return
+	}
 	if isLargeRead(response, responseBytes) {
 		r.queue = append(r.queue, queuedFrame{large: response, responseBytes: responseBytes})
 	} else {
@@ -85,7 +91,6 @@ func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes 
 		frame := &r.queue[len(r.queue)-1]
 		frame.encoded = appendResponse(frame.encoded, response, responseBytes)
 	}
-	r.addUnsentBytes(framedBytes)
 	r.wakeSender()
 }
 
@@ -157,10 +162,11 @@ func (r *requestStream) takeQueued() (hasLargeResponse bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.taken, r.queue, r.endCause = r.queue, r.taken[:0], r.failure
-	if r.failure == nil && r.activeRequestCount == 0 {
+	if r.failure == nil && r.activeRequestCount == 0 && r.download.unsentBytes == 0 {
 		r.endCause = r.closeCause
 	}
 	r.trailer.ProtocolError, r.trailer.NonceModulus, r.trailer.NonceRemainder = r.protocolError, 0, 0
+	r.trailer.AcceptsChunks, r.trailer.ReceivedChunkBytes = r.download.isAccepted, r.receivedChunkBytes.Load()
 	if loop := r.choosePreferredLoop(); loop != node.AnyLoop {
 		r.trailer.NonceModulus, r.trailer.NonceRemainder = uint32(len(r.backend.pollers)), uint32(loop)
 	}
@@ -176,11 +182,11 @@ func (r *requestStream) sendTaken(send func(encodedFrame) error) (cause error) {
 	defer clear(r.taken)
 	for _, frame := range r.taken {
 		if frame.large != nil {
-			if frame.encoded, cause = encodeLargeResponse(frame, r.pinged, func() error { return r.sendFrame(send, nil) }); cause != nil {
+			if frame.encoded, cause = encodeLargeResponse(frame, r.pinged, func() error { return r.sendFrame(send, queuedFrame{}) }); cause != nil {
 				return cause
 			}
 		}
-		if err := r.sendFrame(send, frame.encoded); err != nil {
+		if err := r.sendFrame(send, frame); err != nil {
 			return err
 		}
 	}
@@ -203,19 +209,23 @@ func encodeLargeResponse(frame queuedFrame, pinged wakeup, respondToPing func() 
 	}
 }
 
-func (r *requestStream) sendFrame(send func(encodedFrame) error, responses encodedFrame) error {
+func (r *requestStream) sendFrame(send func(encodedFrame) error, queued queuedFrame) error {
 	select {
 	case <-r.pinged:
 	default:
 	}
 	r.backend.node.DescribeInFrame(&r.trailer)
-	frame := appendMessage(responses, &r.trailer, r.trailer.SizeVT())
+	frame := appendMessage(queued.encoded, &r.trailer, r.trailer.SizeVT())
 	err := send(frame)
 	invariants.PoisonBytes(frame)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.addUnsentBytes(-len(responses))
+	r.addUnsentBytes(-len(queued.encoded))
+	if queued.hasChunk {
+		r.download.hasQueuedChunk = false
+		r.download.senderWakeup.notify()
+	}
 	// One frame is filled while another is sent.
 	if len(r.spareFrames) < 2 {
 		r.spareFrames = append(r.spareFrames, shrinkBuffer(frame))

@@ -181,6 +181,11 @@ type decodedFrame struct {
 	requests              []*streamRequest
 	acceptsProgressFrames bool
 	clientName            string
+	acceptsChunks         bool
+	receivedChunkBytes    uint64
+	// chunk aliases the input if mayAliasChunk is set.
+	mayAliasChunk bool
+	chunk         *parakvv1.Chunk
 	// A request of at least minAliasingBytes aliases the input, unless that is zero.
 	minAliasingBytes int
 }
@@ -214,6 +219,11 @@ func (f *decodedFrame) UnmarshalVT(encoded []byte) error {
 			}
 			f.acceptsProgressFrames = f.acceptsProgressFrames || field.AcceptsProgressFrames
 			f.clientName = cmp.Or(strings.Clone(field.ClientName), f.clientName)
+			f.acceptsChunks, f.receivedChunkBytes = f.acceptsChunks || field.AcceptsChunks, max(f.receivedChunkBytes, field.ReceivedChunkBytes)
+			if field.Chunk != nil && !f.mayAliasChunk {
+				field.Chunk.Data = slices.Clone(field.Chunk.Data)
+			}
+			f.chunk = cmp.Or(field.Chunk, f.chunk)
 		}
 		encoded = encoded[fieldBytes:]
 	}
@@ -229,5 +239,5 @@ func getFieldContent(encoded []byte) []byte {
 
 func (f *decodedFrame) clearRequests() {
 	clear(f.requests)
-	f.requests = f.requests[:0]
+	f.requests, f.acceptsChunks, f.receivedChunkBytes, f.chunk = f.requests[:0], false, 0, nil
 }

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/network/chunking"
+)
+
+// upload is the large requests of a connection. They leave in chunks, one request after
+// another, and all other calls overtake them. The connection's mutex guards it.
+type upload struct {
+	// calls also has the later steps of their transactions, and stepCounts counts the steps of each.
+	calls      []*call
+	stepCounts map[string]int
+	// started is the call whose first sentBytes have left. It is sent with its last chunk, and can be dropped until then.
+	started   *call
+	sentBytes int
+	window    chunking.Window
+}
+
+// moveToUpload reports whether call leaves in chunks. It requires mutex.
+func (c *connection) moveToUpload(call *call) bool {
+	if !c.acceptsChunks || (call.countLargeBytes() == 0 && c.upload.stepCounts[string(call.transactionID)] == 0) {
+		return false
+	}
+	c.upload.calls = append(c.upload.calls, call)
+	if call.isStep {
+		c.upload.stepCounts[string(call.transactionID)]++
+	}
+	c.wakeSender()
+	return true
+}
+
+// removeCalls lets isRemoved complete a call, whose owner may then reuse it at once.
+func (u *upload) removeCalls(isRemoved func(*call) bool) {
+	u.calls = slices.DeleteFunc(u.calls, func(call *call) bool {
+		transactionID := string(call.transactionID)
+		if !isRemoved(call) {
+			return false
+		}
+		u.forgetCall(call, transactionID)
+		return true
+	})
+}
+
+func (u *upload) removeFirstCall() {
+	u.forgetCall(u.calls[0], string(u.calls[0].transactionID))
+	u.calls[0], u.calls = nil, u.calls[1:]
+}
+
+func (u *upload) forgetCall(call *call, transactionID string) {
+	if u.stepCounts[transactionID] > 1 {
+		u.stepCounts[transactionID]--
+	} else {
+		delete(u.stepCounts, transactionID)
+	}
+	if call == u.started {
+		u.started, u.sentBytes = nil, 0
+	}
+}
+
+// takeChunk returns the frame of the next chunk, or nil.
+func (c *connection) takeChunk() *byteBuffer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	u := &c.upload
+	for len(u.calls) > 0 && u.window.GetChunkBytes() > 0 {
+		call, now := u.calls[0], time.Now()
+		if call.state == callDropped || call.isOverdue(now) {
+			wasStarted := u.started != nil
+			u.removeFirstCall()
+			c.dropCall(call)
+			if wasStarted {
+				return encodeFields(&parakvv1.RequestFrame{Chunk: &parakvv1.Chunk{}}) // The node discards its part.
+			}
+			continue
+		}
+		message := call.buildFrame()[parakvv1.DirectFrameHeaderBytes:]
+		chunk := &parakvv1.Chunk{Data: message[u.sentBytes:min(u.sentBytes+u.window.GetChunkBytes(), len(message))]}
+		if u.started == nil {
+			u.started, chunk.MessageBytes = call, uint32(len(message))
+		}
+		u.sentBytes += len(chunk.Data)
+		u.window.RecordChunk(now, len(chunk.Data))
+		frame := encodeFields(&parakvv1.RequestFrame{Chunk: chunk})
+		if u.sentBytes == len(message) {
+			u.removeFirstCall()
+			c.markSent(call, now)
+			call.encoded.release()
+			call.encoded = nil
+		}
+		return frame
+	}
+	return nil
+}
+
+// receiveChunk belongs to the receiver. It returns the message that chunk completes, or nil.
+func (c *connection) receiveChunk(chunk *parakvv1.Chunk) ([]byte, error) {
+	if chunk.MessageBytes > 0 {
+		c.download = make([]byte, 0, min(chunk.MessageBytes, parakvv1.MaxMessageBytes))
+	}
+	if len(chunk.Data) > cap(c.download)-len(c.download) {
+		return nil, fmt.Errorf("chunk_bytes=%d exceeds the rest of its message", len(chunk.Data))
+	}
+	c.download = append(c.download, chunk.Data...)
+	c.mutex.Lock()
+	c.receivedChunkBytes, c.needsAcknowledgement = c.receivedChunkBytes+uint64(len(chunk.Data)), true
+	c.mutex.Unlock()
+	c.wakeSender()
+	if len(c.download) < cap(c.download) {
+		return nil, nil
+	}
+	message := c.download
+	c.download = nil
+	return message, nil
+}
+
+// decodeDownload runs beside the receiver, because a page of rows takes milliseconds.
+func (c *connection) decodeDownload(message []byte) {
+	var frame parakvv1.ResponseFrame
+	if err := frame.UnmarshalVT(message); err != nil {
+		c.cancel(fmt.Errorf("decode a chunked response: %w", err))
+		return
+	}
+	c.completeCalls(frame.Responses, nil)
+}
+
+// listUnsentCalls requires mutex.
+func (c *connection) listUnsentCalls() []*call { return slices.Concat(c.upload.calls, c.queue) }

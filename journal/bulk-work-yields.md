@@ -1,0 +1,44 @@
+# Bulk work yields to commits
+
+**Problem.** `bench --mixed` had 2.7 times the plain p99, 500 scanners got a tenth of the throughput of 150, and three known issues
+described small reads behind large ones. Reads had six separate limits: bytes per batch, deferral after 8 pieces, a rate for large results, a
+queue of refused gets, a count of keys, and held rows. Most counted rows after they were read. None bounded the share of a loop:
+bulk reads could take as long as the rest of each batch.
+
+**Design.** [docs/bulk-work.md](../docs/bulk-work.md) has the rule. Five of the six limits are deleted. Held rows remain as a backstop for reads that wait for locks.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is bulk? | The size that a read reaches, or a mark | Only a mark: the careless scan is the common case |
+| How does a loop know that commits run? | Coordinators count small commits, and frames carry the result over two links | The loop's busy time includes the bulk work. Log appends and Prepares count an import as payments, so it would throttle itself |
+| One link or two? | Two | With one, a scan whose coordinator had no commits ran unthrottled: 17.6 ms beside commits against 20.0 without, in the simulation |
+| A connection for the lane? | None. Credits bound the bytes on the existing one | A second connection needs its own liveness and ordering, and shares the bottleneck's queue anyway |
+| Order in the lane | Fair by bytes, transactions first | FIFO puts a read of 100 KB behind whole windows of full scans |
+| A first attempt of a large get | Spare credit if there is any | Always a refusal: a lone get of 100 KB would take three round trips |
+| Shares | Separate for scans and for the feed and expiry | One share: 50,000 transfers/s expire about 275,000 rows/s, which a sixteenth may not cover |
+
+## What failed
+
+- **Results of one piece for every scan.** A seed with pieces of 400 bytes needed a round trip for every few rows, and its audit outlasted the
+  history retention. Real scans of one range would have taken four times the round trips. Without commits, a result may now take the whole lane.
+- **Yielding only to commits.** Behind 8,000 refused gets a small one took 683 ms, because the lane took most of the link. A loop whose
+  admission queue is in use now applies the full pause, and the test's limit of 500 ms holds.
+- **Cancelling the window at a truncated range,** as before, was kept only for small windows. With small results it would discard most rows. The range now continues alone.
+
+## Measured
+
+With three nodes on four shared cores, 500 concurrent scans of 10,000 rows completed 70.6 per second without a failure, against 18.9 with 596 failures.
+Eight scanners had 49 and 65 per second. These are single runs on a busy machine.
+
+## Relayed calls
+
+Only a Prepare of 16 KiB or more waited for its path to drain before a resend. Every overdue read, scan or Prepare now does, which deletes the
+threshold. A lost small Prepare behind a relay is repeated one round trip later than before.
+
+## Unary overload
+
+A node refused calls past 32,768 before it read their transaction IDs, so the refusal was indefinite. It now refuses requests from 16,384 on
+after reading them. At 25,000 calls/s against one core, 67,024 were refused definitely and 1,069 unread, against 41,818 indefinite errors. Only 56,907 committed
+instead of 83,182. The shorter queue explains 16,384 of those, and the rest is probably the CPU time of the refusals. Each is a single run.
