@@ -7,11 +7,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// A large message can be in transit for longer than relayResendInterval, and each copy would lengthen that queue.
-// A wire.Locate on the same path waits behind it, and is repeated in its place.
-
-// minLargePrepareBytes is several times the size of a transfer.
-const minLargePrepareBytes = 16 << 10
+// A message can be in transit for longer than relayResendInterval, if it is large or one of many, and each copy
+// would lengthen that queue. A wire.Locate on the same path waits behind it, and is repeated in its place.
 
 // relayCheck is the state of those wire.Locate calls for one group.
 type relayCheck struct {
@@ -20,23 +17,21 @@ type relayCheck struct {
 	drainedBefore time.Duration
 }
 
-// mayHaveLargeMessage covers the request and its response.
-func (c *Call) mayHaveLargeMessage() bool {
-	switch request := c.Request.(type) {
-	case *wire.Read, *wire.Scan:
+// mayCarryRows reports whether the request or its response may be in transit with the client's data.
+func (c *Call) mayCarryRows() bool {
+	switch c.Request.(type) {
+	case *wire.Read, *wire.Scan, *wire.Prepare:
 		return !c.waiting
-	case *wire.Prepare:
-		return request.CountBytes() >= minLargePrepareBytes
 	default:
 		return false
 	}
 }
 
-// admitRelayedResend reports whether no large message of an overdue call is in transit. If that is unknown, it starts a check.
+// admitRelayedResend reports whether no rows of an overdue call are in transit. If that is unknown, it starts a check.
 func (r *Router) admitRelayedResend(call *Call) bool {
 	group, startedAt := call.Group, r.context.Now
 	check := r.relayChecks[group]
-	if !call.mayHaveLargeMessage() || call.sentAt < check.drainedBefore {
+	if !call.mayCarryRows() || call.sentAt < check.drainedBefore {
 		return true
 	}
 	if !check.isPending {

@@ -52,7 +52,7 @@ func TestRelayedReadIsResentAfterALossOrAFailover(t *testing.T) {
 	}
 }
 
-// Together, the values take about 250 ms on each link. Only a Prepare of 16 KiB or more waits for its path to drain.
+// Together, the values take about 250 ms on each link.
 func TestSmallRelayedWritesAreNotResentWhileTheyAreInTransit(t *testing.T) {
 	const putCount = 16
 	checkWithValues := func(t *testing.T, valueBytes int) error {
@@ -77,12 +77,7 @@ func TestSmallRelayedWritesAreNotResentWhileTheyAreInTransit(t *testing.T) {
 		}
 		return nil
 	}
-	t.Run("17000 bytes", func(t *testing.T) {
-		if err := checkWithValues(t, 17_000); err != nil {
-			t.Fatal(err)
-		}
-	})
-	t.Run("15000 bytes", func(t *testing.T) {
-		testcheck.ExpectFailure(t, "Many relayed calls can fill the links of their relay", checkWithValues(t, 15_000))
-	})
+	for _, valueBytes := range []int{15_000, 17_000} {
+		t.Run(fmt.Sprint(valueBytes, " bytes"), func(t *testing.T) { testcheck.RequireNoError(t, checkWithValues(t, valueBytes)) })
+	}
 }
