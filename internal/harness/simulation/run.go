@@ -46,6 +46,16 @@ type run struct {
 // Run executes the scenario of the seed and returns the first broken guarantee
 // as an error. trace may be nil.
 func Run(seed uint64, trace io.Writer) (Result, error) {
+	return runScenario(seed, trace, func(r *run) error {
+		if err := r.executePhases(); err != nil {
+			return err
+		}
+		return r.checkHistory()
+	})
+}
+
+// runScenario calls execute with the cluster, the faults and the layout changes of the seed.
+func runScenario(seed uint64, trace io.Writer, execute func(*run) error) (Result, error) {
 	s := generateScenario(seed)
 	if trace != nil {
 		fmt.Fprintf(trace, "scenario %+v\n", *s)
@@ -62,9 +72,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	r.injector = &injector{cluster: cluster, scenario: s, random: newRandom(seed, streamFaults), faultCounts: map[string]uint64{}}
 	r.changer = &layoutChanger{injector: r.injector, random: newRandom(seed, streamLayoutChanges)}
 	r.workload = &workload{cluster: cluster, scenario: s, injector: r.injector, random: newRandom(seed, streamWorkload), counts: map[string]uint64{}}
-	if err = r.executePhases(); err == nil {
-		err = r.checkHistory()
-	}
+	err = execute(r)
 	result := Result{TraceHash: cluster.GetTraceHash(), Counts: map[string]uint64{}}
 	for prefix, counts := range map[string]map[string]uint64{"event.": cluster.GetEventCounts(), "fault.": r.injector.faultCounts, "client.": r.workload.counts} {
 		for name, count := range counts {
