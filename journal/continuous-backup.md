@@ -59,3 +59,18 @@ issues after the restore has ended is still accepted, and skips commits. Only a 
 
 Restores to 20 random instants through SeaweedFS 4.18 each equalled the source's snapshot in keys, values and commit timestamps. Under that load two nodes, the backup process and SeaweedFS itself
 were killed with SIGKILL, and half of the failed requests took effect (`TestRestoresFromS3ToRandomInstantsAreExactAfterKills -restore-count 20`).
+
+The simulation restores a random backup with three pausing processes under the faults and layout changes of a seed. 150 new seeds passed with invariants on. Its one earlier failure was in the
+model: it took "not the snapshot stage" for "the replay has started", while the only running nodes had a directory from before the closing.
+
+One full `production` scenario at 600 transfers/s, on 3 nodes that shared 3 busy cores with the standby and other tests, failed none of 719,698 transfers and had no violation. The recovery point was
+at most 2.0 s old. From the first half to the second, the peaks went from 848 to 1,053 MB of disk, from 3,451 to 3,546 MB of memory, and from 95 to 120 MB of backup. It has not run at 20,000/s.
+
+## The cost to transfers, which misses its target
+
+[benchmarks.md](../docs/benchmarks.md#continuous-backup-and-standby) has the figures. Recording the feed costs 7 to 11 µs of CPU per transfer and nothing at the p99. Reading it costs
+another 35 µs, and with the backup's process the p99 more than doubles, against a target of 25%. Nothing has been tried against that yet. Two leads:
+
+- In a profile of 3 nodes at 10,000/s, `ChangeReader.ReadPage` took 12% of their CPU time, nearly all of it in the iteration, and the merging node's stream 0.6%. Polls 50 ms apart read each period of 66 ms
+  about 2.3 times. Ending a fresh read at a period's boundary would read it once, for about 33 ms more lag.
+- The benchmark keeps neither the generator nor the backup's process off the cores of the nodes' event loops, so the compression of a segment can delay a loop. Its share is unknown.

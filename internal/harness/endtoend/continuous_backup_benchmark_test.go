@@ -74,7 +74,6 @@ func (m *backupBenchmark) runLoad() {
 		rowCount, err := workload.CompareRestoredCluster(m.Context(), connectToCluster(m, m.primary, 0), connectToCluster(m, m.standby, 0), m.restoredThrough)
 		checkNoError(m, err)
 		m.ReportMetric(float64(rowCount), "compared-rows")
-		m.ReportMetric(float64(report.CommittedCount)/float64(*phaseSeconds), "transfers/s")
 		return
 	}
 	m.ReportMetric(report.TransferP50MS, "p50-ms")
