@@ -68,7 +68,10 @@ func SizeHeap(ctx context.Context, memoryBytes uint64) {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	for sizer := newHeapSizer(memoryBytes); timers.SleepFor(ctx, heapCheckInterval) == nil; {
+	sizer := newHeapSizer(memoryBytes)
+	metrics.Read(samples)
+	sizer.allocatedBytes = int64(samples[0].Value.Uint64()) // The reservation of ReserveHugeHeap is no load.
+	for timers.SleepFor(ctx, heapCheckInterval) == nil {
 		if metrics.Read(samples); sizer.observeHeap(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())) {
 			debug.SetGCPercent(int(sizer.gcPercent))
 		}
