@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Replaces cmd/parakv/default.pgo, the CPU profile by which `go build` optimizes the binary.
-# It profiles the nodes of two local clusters, which takes about a minute after the build.
+# It profiles the nodes of two local clusters, and takes about five minutes on four cores.
 # Usage: scripts/update-profile.sh [BASE_PORT]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -34,3 +34,5 @@ profile_nodes() {
 profile_nodes peak 3 --groups 18 --rate 0
 profile_nodes paced 6 --groups 60 --rate 4000 --node-flag=--shards=2
 go tool pprof -proto -output cmd/parakv/default.pgo "$work_directory"/*.pprof
+# Other inlining can move a variable to the heap, which the tests without the profile would not show.
+go test -pgo=cmd/parakv/default.pgo -run Budgets ./internal/harness/commitbench

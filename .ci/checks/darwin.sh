@@ -4,4 +4,4 @@ set -euo pipefail
 
 export GOOS=darwin GOARCH=arm64
 go vet ./...
-go build -o "$CI_WORK_DIRECTORY/parakv-darwin" ./cmd/parakv
+go build -pgo=off -o "$CI_WORK_DIRECTORY/parakv-darwin" ./cmd/parakv

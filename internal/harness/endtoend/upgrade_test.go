@@ -19,7 +19,7 @@ import (
 func buildNextRelease(t testing.TB) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "parakv-next")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-tags=nextversion", "-buildvcs=false", "-o", path, "github.com/lemonfield-pay/parakv/cmd/parakv").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-pgo=off", "-tags=nextversion", "-buildvcs=false", "-o", path, "github.com/lemonfield-pay/parakv/cmd/parakv").CombinedOutput()
 	if err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
