@@ -121,7 +121,7 @@ func newPlacementSetCommand() *cobra.Command {
 	flags := command.Flags()
 	changes.MaxRangeBytes = flags.Uint64("max-range-bytes", 0, "size above which a range is split; initially 100 MiB")
 	changes.FixedGroupCount = flags.Uint32("groups", 0, "number of Raft groups; 0 makes it follow the node count")
-	changes.CopyBytesPerSecond = flags.Uint64("copy-bytes-per-second", 0, "what an event loop receives at most to move replicas, except in a repair; initially 32 MiB")
+	changes.CopyBytesPerSecond = flags.Uint64("copy-bytes-per-second", 0, "what an event loop receives at most to move replicas, except in a repair; initially 512 MiB")
 	changes.Paused = flags.Bool("paused", false, "stop automatic splits and moves, except for repair and decommissioning")
 	return command
 }

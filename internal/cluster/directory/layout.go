@@ -71,7 +71,7 @@ func Build(layout Layout) (*Directory, error) {
 
 			MaxRangeBytes:      cmp.Or(layout.Settings.MaxRangeBytes, 100<<20),
 			FixedGroupCount:    uint32(layout.GroupCount),
-			CopyBytesPerSecond: cmp.Or(layout.Settings.CopyBytesPerSecond, 32<<20),
+			CopyBytesPerSecond: cmp.Or(layout.Settings.CopyBytesPerSecond, defaultCopyBytesPerSecond),
 			IsBalancingPaused:  layout.Settings.IsBalancingPaused,
 		},
 	}

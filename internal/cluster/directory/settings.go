@@ -49,3 +49,15 @@ func (s *Settings) code(c *codec.Codec, version uint8) {
 		s.MaxBlockingTime = DefaultMaxBlockingTime
 	}
 }
+
+// Copied rows that pass through the write buffer take flushes and merges from the transactions, unlike whole
+// tables. So they get the default limit divided by rowCopyDivisor, or that share of a higher limit.
+const (
+	defaultCopyBytesPerSecond = 512 << 20
+	rowCopyDivisor            = 16
+)
+
+// GetRowCopyBytesPerSecond returns the part of CopyBytesPerSecond that may pass through the write buffer.
+func (s *Settings) GetRowCopyBytesPerSecond() uint64 {
+	return min(s.CopyBytesPerSecond, max(s.CopyBytesPerSecond, defaultCopyBytesPerSecond)/rowCopyDivisor)
+}

@@ -24,7 +24,7 @@ func (s *LoadReport) getCopyWeight(id kv.GroupID) float64 {
 	if !s.isMeasured(id) {
 		return 1
 	}
-	fullCopyBytes := float64(s.Directory.Settings.CopyBytesPerSecond) * fullCopyTime.Seconds()
+	fullCopyBytes := float64(s.Directory.Settings.GetRowCopyBytesPerSecond()) * fullCopyTime.Seconds()
 	return min(max(float64(s.groups[id].Bytes)/fullCopyBytes, minCopyWeight), 1)
 }
 

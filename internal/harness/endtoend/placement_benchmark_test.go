@@ -76,6 +76,10 @@ func measureChange(b *testing.B, cluster *localcluster.Cluster, maxP99Ratio floa
 	b.ReportMetric(steadyP99, "steady-p99-ms")
 	b.ReportMetric(changeP99, "change-p99-ms")
 	b.ReportMetric(worstP99, "worst-10s-p99-ms")
+	// More processes on the same cores raise the p99 by themselves.
+	if after := timeline[first+len(changing):]; len(after) > 0 {
+		b.Logf("p99 after the change, in ms: %.1f", computeP99(b, after))
+	}
 	if changeP99 > maxP99Ratio*steadyP99 {
 		b.Errorf("change_p99_ms=%.1f exceeds %g times steady_p99_ms=%.1f; worst_10s_p99_ms=%.1f", changeP99, maxP99Ratio, steadyP99, worstP99)
 	}

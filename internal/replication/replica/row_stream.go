@@ -60,7 +60,7 @@ func (r *Replica) startRowStream(source *rowSource, pending copyprogress.Part, r
 // importRows requests the next chunk once the store has taken this one, so a stream
 // slows down to the pace of the disk and never blocks the loop. data is nil for a repetition.
 func (r *Replica) importRows(source *rowSource, data []byte, sourceIndex uint64) {
-	f, importer, scheduler := source.fetch, source.importer, &r.host.snapshots
+	f, importer := source.fetch, source.importer
 	// A pending ClearSpans must precede the rows, and a later one ends the import.
 	r.host.session.Commit()
 	if len(data) > 0 {
@@ -71,10 +71,7 @@ func (r *Replica) importRows(source *rowSource, data []byte, sourceIndex uint64)
 		f.endStream(false)
 		return
 	}
-	if !r.isRepair() {
-		duration := time.Duration(len(data)) * time.Second / time.Duration(r.context.Directory.Settings.CopyBytesPerSecond)
-		scheduler.rateLimitedUntil = max(scheduler.rateLimitedUntil, r.context.Now) + duration
-	}
+	r.chargeCopyRate(len(data), 0)
 	source.isImporting = true
 	var end []byte
 	var err error
@@ -83,6 +80,7 @@ func (r *Replica) importRows(source *rowSource, data []byte, sourceIndex uint64)
 		if failure, hasFailed := errors.AsType[*mvcc.StorageError](err); hasFailed {
 			panic(failure)
 		}
+		r.chargeCopyRate(0, importer.TakeBufferedBytes())
 		switch {
 		case source.isCancelled:
 			r.removeEndedSources()
@@ -101,6 +99,16 @@ func (r *Replica) importRows(source *rowSource, data []byte, sourceIndex uint64)
 			f.requestNextChunk()
 		}
 	})
+}
+
+// chargeCopyRate delays the next chunks of all moves. bufferedBytes were charged before, as receivedBytes.
+func (r *Replica) chargeCopyRate(receivedBytes, bufferedBytes int) {
+	if r.isDestroyed || r.isRepair() {
+		return
+	}
+	settings, scheduler := &r.context.Directory.Settings, &r.host.snapshots
+	seconds := float64(receivedBytes-bufferedBytes)/float64(settings.CopyBytesPerSecond) + float64(bufferedBytes)/float64(settings.GetRowCopyBytesPerSecond())
+	scheduler.rateLimitedUntil = max(scheduler.rateLimitedUntil, r.context.Now) + time.Duration(seconds*float64(time.Second))
 }
 
 // finishRowStream continues with the same source, which keeps its window and its place among the loop's fetches.

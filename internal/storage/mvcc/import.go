@@ -48,10 +48,10 @@ type Import struct {
 	sectionRows      []byte
 	isSectionInTable bool
 	// uncommittedRows and lists wait for commitChunk.
-	uncommittedRows  []byte
-	lists            []*keyList
-	block            sstwriter.StoredBlock
-	reusedBlockCount int
+	uncommittedRows                 []byte
+	lists                           []*keyList
+	block                           sstwriter.StoredBlock
+	reusedBlockCount, bufferedBytes int
 }
 
 // NewImport does not block. request is that of the Exporter.
@@ -88,6 +88,12 @@ func (i *Import) Run() (end []byte, err error) {
 
 // CountReusedBlocks returns how many blocks were written as the exporter had stored them.
 func (i *Import) CountReusedBlocks() int { return i.reusedBlockCount }
+
+// TakeBufferedBytes returns the size of the rows that went to the write buffer since its last call.
+func (i *Import) TakeBufferedBytes() (byteCount int) {
+	byteCount, i.bufferedBytes = i.bufferedBytes, 0
+	return byteCount
+}
 
 // Discard removes the tables of an incomplete stream. It may block.
 func (i *Import) Discard() { i.tables.Discard() }
@@ -224,6 +230,7 @@ func (i *Import) commitChunk() error {
 	if err != nil {
 		return err
 	}
+	i.bufferedBytes += len(i.uncommittedRows)
 	i.uncommittedRows, i.lists = i.uncommittedRows[:0], nil
 	if i.end == nil {
 		return nil
