@@ -100,6 +100,13 @@ func (s *Store) lacksSpaceForOutput(byteCount int) bool {
 	return s.readFreeBytes() < uint64(byteCount+tablefs.PieceBytes)+s.CountBufferedBytes()
 }
 
+// lacksSpaceForImport reports that byteCount more of an Import's tables would leave less than about half of the node's
+// reserve. They can fill that faster than the node's periodic check of the disk notices.
+func (s *Store) lacksSpaceForImport(byteCount int) bool {
+	usage, err := s.ReadDiskUsage()
+	return err == nil && usage.AvailBytes < uint64(byteCount)+s.CountBufferedBytes()+min(s.GetWorkingSpaceBytes()/2, usage.TotalBytes/8)
+}
+
 // fitTablesToDisk keeps the tables that a merge has partly passed, one of each sorted run, within an eighth of the disk.
 func (s *Store) fitTablesToDisk() {
 	if usage, err := s.ReadDiskUsage(); err == nil {

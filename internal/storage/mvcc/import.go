@@ -70,7 +70,7 @@ func (i *Import) PrepareChunk(chunk []byte) {
 func (i *Import) Run() (end []byte, err error) {
 	s, chunk := i.writer.store, i.chunk
 	i.chunk = nil
-	if (i.tables.table != nil || len(i.tables.tables) > 0) && s.lacksSpaceForOutput(len(chunk)+minMergeFreeBytes) {
+	if (i.tables.table != nil || len(i.tables.tables) > 0) && s.lacksSpaceForImport(len(chunk)) {
 		return nil, ErrNoSpaceForTables
 	}
 	err = i.addItems(chunk)

@@ -370,3 +370,13 @@ func TestSweepErasesAnInstalledValueThatWasOverwritten(t *testing.T) {
 		})
 	}
 }
+
+func TestImportLeavesTheReserveOfTheDisk(t *testing.T) {
+	source, _ := openCopySource(t, rand.New(rand.NewPCG(4, 0)), 1000, 1)
+	for freeBytes, expected := range map[uint64]error{100 << 10: ErrNoSpaceForTables, 10 << 20: nil} {
+		receiver, _ := openTestSession(t, freeBytesFS{vfs.NewMem(), freeBytes})
+		_, _, err := copySpans(t, source, receiver, wholeStore.Spans, 1<<30, 16<<10)
+		requireErrorIs(t, err, expected)
+		requireEqual(t, "staged_table_count", len(listStagedNames(t, receiver)), 0)
+	}
+}
