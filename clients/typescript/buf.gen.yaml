@@ -3,7 +3,7 @@ clean: true
 inputs:
   - proto_file: ../../api/parakv/v1/key_value.proto
   - proto_file: ../../api/parakv/v1/change_feed.proto
-  - directory: proto
+  - directory: ../proto
 plugins:
   - local: protoc-gen-ts_proto
     out: src/generated

@@ -27,6 +27,9 @@ export interface ChangeEvent {
 /** Yields each transaction once, in commit order, and resumes on another node after a failure. */
 export async function* readChanges(pool: NodePool, options: ChangeOptions): AsyncGenerator<ChangeEvent> {
   const spans = options.spans?.map(({ start, end }) => ({ start: encodeBytes(start), end: encodeBytes(end) }));
+  for (const timestamp of [options.after, options.until ?? 0n]) {
+    if (BigInt.asUintN(64, timestamp) !== timestamp) throw new RangeError(`timestamp=${timestamp} must fit in 64 unsigned bits`);
+  }
   let position = options.after;
   for (;;) {
     const node = pool.selectNode();

@@ -1,6 +1,8 @@
 import { type ServiceError, status } from "@grpc/grpc-js";
 import { Error as ErrorDetail, ErrorReason, ExceededLimit, FailedCondition } from "./generated/parakv/v1/key_value";
-import { StatusDetails } from "./generated/status";
+import { StatusDetails } from "./generated/parakv/v1/standard_messages";
+
+export const maxMessageBytes = 32 << 20;
 
 /** A definite failure: the request has not committed, and never will. */
 export class RequestError extends Error {
@@ -78,6 +80,13 @@ export function convertError(error: ServiceError): RequestError {
   const detail = packed ? ErrorDetail.decode(packed.value) : ErrorDetail.create({ reason, message: error.details });
   const errorClass = classByReason.get(detail.reason) ?? RequestError;
   return new errorClass(detail);
+}
+
+/** Returns message, or throws LimitExceededError if a node would refuse it unread, with a status that is not definite. */
+export function checkMessageSize(message: Buffer): Buffer {
+  if (message.length <= maxMessageBytes) return message;
+  const limit = { name: "max_message_bytes", limit: BigInt(maxMessageBytes), actual: BigInt(message.length) };
+  throw new LimitExceededError(ErrorDetail.create({ reason: ErrorReason.ERROR_REASON_LIMIT_EXCEEDED, limit, message: `${limit.name}=${limit.limit} exceeded: actual=${limit.actual}` }));
 }
 
 export function isRetryable(error: RequestError): boolean {

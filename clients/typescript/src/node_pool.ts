@@ -1,12 +1,13 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { ChannelCredentials, ClientUnaryCall } from "@grpc/grpc-js";
-import { convertError } from "./errors";
+import { checkMessageSize, convertError, maxMessageBytes } from "./errors";
 import { ChangeFeedClient } from "./generated/parakv/v1/change_feed";
-import { KeyValueClient, KeyValueService } from "./generated/parakv/v1/key_value";
+import { KeyValueClient } from "./generated/parakv/v1/key_value";
+import { HealthRequest, HealthResponse, ServingStatus } from "./generated/parakv/v1/standard_messages";
 
 const probeIntervalMilliseconds = 100;
 const probeTimeoutMilliseconds = 750;
-const channelOptions = { "grpc.enable_retries": 0, "grpc.max_receive_message_length": 32 << 20, "grpc.max_reconnect_backoff_ms": 1000 };
+const channelOptions = { "grpc.enable_retries": 0, "grpc.max_receive_message_length": maxMessageBytes, "grpc.max_reconnect_backoff_ms": 1000 };
 
 interface UnaryMethod<Request, Response> {
   path: string;
@@ -14,11 +15,18 @@ interface UnaryMethod<Request, Response> {
   responseDeserialize: (bytes: Buffer) => Response;
 }
 
+const checkHealth: UnaryMethod<HealthRequest, HealthResponse> = {
+  path: "/grpc.health.v1.Health/Check",
+  requestSerialize: (request) => Buffer.from(HealthRequest.encode(request).finish()),
+  responseDeserialize: (bytes) => HealthResponse.decode(bytes),
+};
+
 /** The channel to one endpoint, and its calls in progress. */
 export class NodeConnection {
   readonly keyValue: KeyValueClient;
   readonly changeFeed: ChangeFeedClient;
-  isResponsive = false;
+  /** False while the node is unresponsive, draining, or isolated from the other zones. */
+  isServing = false;
   private readonly calls = new Set<ClientUnaryCall>();
 
   constructor(endpoint: string, credentials: ChannelCredentials) {
@@ -40,7 +48,8 @@ export class NodeConnection {
   callUnary<Request, Response>(method: UnaryMethod<Request, Response>, request: Request, deadline: number): Promise<Response> {
     const { path, requestSerialize, responseDeserialize } = method;
     return new Promise((resolve, reject) => {
-      const call = this.keyValue.makeUnaryRequest(path, requestSerialize, responseDeserialize, request, { deadline }, (error, response) =>
+      const message = checkMessageSize(requestSerialize(request));
+      const call = this.keyValue.makeUnaryRequest(path, (bytes: Buffer) => bytes, responseDeserialize, message, { deadline }, (error, response) =>
         error ? reject(convertError(error)) : resolve(response as Response),
       );
       this.trackCall(call);
@@ -48,7 +57,7 @@ export class NodeConnection {
   }
 }
 
-/** Distributes calls over the endpoints that respond to probes, and cancels the calls of one that stops responding. */
+/** Distributes calls over the endpoints that serve, and cancels the calls of one that stops responding to probes. */
 export class NodePool {
   private readonly nodes: NodeConnection[];
   private selectionCount = 0;
@@ -61,8 +70,8 @@ export class NodePool {
 
   selectNode(): NodeConnection {
     if (this.isClosed) throw new Error("the client is closed");
-    const responsiveNodes = this.nodes.filter((node) => node.isResponsive);
-    const candidates = responsiveNodes.length > 0 ? responsiveNodes : this.nodes;
+    const servingNodes = this.nodes.filter((node) => node.isServing);
+    const candidates = servingNodes.length > 0 ? servingNodes : this.nodes;
     this.selectionCount++;
     return candidates[this.selectionCount % candidates.length];
   }
@@ -77,10 +86,11 @@ export class NodePool {
 
   private async probeUntilClosed(node: NodeConnection): Promise<void> {
     while (!this.isClosed) {
-      const probe = node.callUnary(KeyValueService.getCluster, {}, Date.now() + probeTimeoutMilliseconds);
-      node.isResponsive = await probe.then(() => true, () => false);
-      // Without a responsive alternative, cancellation would only abort calls that may still succeed.
-      if (!node.isResponsive && this.nodes.some((other) => other.isResponsive)) node.cancelCalls();
+      const probe = node.callUnary(checkHealth, { service: "parakv.v1.KeyValue" }, Date.now() + probeTimeoutMilliseconds);
+      const health = await probe.catch(() => undefined);
+      node.isServing = health?.status === ServingStatus.SERVING_STATUS_SERVING;
+      // Without a serving alternative, cancellation would only abort calls that may still succeed.
+      if (!health && this.nodes.some((other) => other.isServing)) node.cancelCalls();
       await sleep(probeIntervalMilliseconds, undefined, { ref: false });
     }
   }

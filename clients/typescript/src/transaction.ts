@@ -1,8 +1,9 @@
 import type { ClientDuplexStream, ServiceError } from "@grpc/grpc-js";
-import { convertError, type RequestError, TransportError } from "./errors";
+import { checkMessageSize, convertError, TransportError } from "./errors";
 import {
   type CommitResponse,
   GetRequest,
+  KeyValueService,
   type Operation,
   type Row,
   type TransactionOptions,
@@ -25,20 +26,19 @@ export interface Transaction {
 export class TransactionStream implements Transaction {
   readonly operations: Operation[] = [];
   /** The error that ended the stream. Every later step fails with it. */
-  failure?: RequestError;
-  private readonly stream: ClientDuplexStream<TransactionStep, TransactionStepResponse>;
+  failure?: Error;
+  private stream?: ClientDuplexStream<Buffer, TransactionStepResponse>;
   private readonly pendingSteps: { resolve: (response: TransactionStepResponse) => void; reject: (error: Error) => void }[] = [];
   private firstResponse?: Promise<TransactionStepResponse>;
   private sentOperationCount = 0;
   private stepCount = 0;
   private isFinished = false;
 
-  constructor(node: NodeConnection, private readonly options: TransactionOptions, deadline: number) {
-    this.stream = node.trackCall(node.keyValue.transact({ deadline }));
-    this.stream.on("data", (response: TransactionStepResponse) => this.pendingSteps.shift()?.resolve(response));
-    this.stream.on("error", (error: ServiceError) => this.failSteps(convertError(error)));
-    this.stream.on("end", () => this.failSteps(new TransportError("the Transact stream ended without a response")));
-  }
+  constructor(
+    private readonly node: NodeConnection,
+    private readonly options: TransactionOptions,
+    private readonly deadline: number,
+  ) {}
 
   async getRows(keys: Bytes[], options: { forUpdate?: boolean } = {}): Promise<Row[]> {
     const response = await this.sendStep({ get: GetRequest.create({ keys: keys.map(encodeBytes), forUpdate: options.forUpdate }) });
@@ -51,7 +51,7 @@ export class TransactionStream implements Transaction {
 
   addOperations(...operations: Operation[]): void {
     if (this.isFinished) throw new Error("addOperations was called after the transaction's callback returned");
-    this.operations.push(...operations);
+    for (const operation of operations) this.operations.push(operation);
   }
 
   /** Returns the ID that the commit needs, or undefined if the transaction has no read and no operation. */
@@ -65,14 +65,24 @@ export class TransactionStream implements Transaction {
 
   async sendCommit(transactionId: Buffer): Promise<CommitResponse> {
     const response = this.sendStep({ transactionId, commit: { deadlineMicroseconds: 0n } });
-    this.stream.end();
+    this.stream?.end();
     return (await response).commit!;
   }
 
   /** Ends the stream, which rolls the transaction back unless it has committed. */
   close(): void {
     this.isFinished = true;
-    this.stream.cancel();
+    this.failSteps(new Error("the transaction was used after its callback returned"));
+    this.stream?.cancel();
+  }
+
+  private openStream(): ClientDuplexStream<Buffer, TransactionStepResponse> {
+    const { path, responseDeserialize } = KeyValueService.transact;
+    const stream = this.node.trackCall(this.node.keyValue.makeBidiStreamRequest(path, (bytes: Buffer) => bytes, responseDeserialize, { deadline: this.deadline }));
+    stream.on("data", (response: TransactionStepResponse) => this.pendingSteps.shift()?.resolve(response));
+    stream.on("error", (error: ServiceError) => this.failSteps(convertError(error)));
+    stream.on("end", () => this.failSteps(new TransportError("the Transact stream ended without a response")));
+    return stream;
   }
 
   private sendStep(fields: Partial<TransactionStep>): Promise<TransactionStepResponse> {
@@ -83,11 +93,17 @@ export class TransactionStream implements Transaction {
     this.sentOperationCount = this.operations.length;
     const response = new Promise<TransactionStepResponse>((resolve, reject) => this.pendingSteps.push({ resolve, reject }));
     this.firstResponse ??= response;
-    this.stream.write(step);
+    try {
+      const message = checkMessageSize(KeyValueService.transact.requestSerialize(step));
+      this.stream ??= this.openStream();
+      this.stream.write(message);
+    } catch (error) {
+      this.failSteps(error as Error);
+    }
     return response;
   }
 
-  private failSteps(error: RequestError): void {
+  private failSteps(error: Error): void {
     this.failure ??= error;
     for (const step of this.pendingSteps.splice(0)) step.reject(this.failure);
   }

@@ -28,9 +28,9 @@ var allVariants = []variant{
 	{
 		name:       "invariants",
 		buildFlags: []string{"-tags=invariants"},
-		// The models in spec import no code that has invariants. The other two take minutes of real
+		// The models in spec import no code that has invariants. The others take minutes of real
 		// time, and reach that code through the same servers as the tests of internal/server.
-		excludedDirectories: []string{"spec", "internal/cli", "internal/harness/endtoend"},
+		excludedDirectories: []string{"spec", "internal/cli", "internal/harness/conformance", "internal/harness/endtoend"},
 	},
 	{
 		name:             "seeds",
@@ -47,7 +47,8 @@ var allVariants = []variant{
 			// Each test of these packages runs its code on one goroutine.
 			"spec", "internal/cluster/placement", "internal/replication", "internal/transaction", "internal/harness/simulation",
 			// These tests need more throughput than the detector permits.
-			"examples", "parakvtest", "internal/harness/commitbench", "internal/harness/compatibility", "internal/harness/endtoend",
+			"examples", "parakvtest", "internal/harness/commitbench", "internal/harness/compatibility",
+			"internal/harness/conformance", "internal/harness/endtoend",
 		},
 		// These tests move up to hundreds of MiB within the timeout of a request or a connection, for which the detector is too slow.
 		skipPattern: regexp.MustCompile("TestMultiplexShedsReads|TestLimitsAreInclusive|TestNodeJoinsWithADirectoryAbove|TestFrameSizeLimitIsExact"),

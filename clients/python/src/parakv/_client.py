@@ -1,0 +1,227 @@
+"""The retry loop, and the resolution of ambiguous commits."""
+
+import random
+import re
+import threading
+import time
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Generic, Self, TypeVar
+
+from google.protobuf.message import Message
+
+from parakv._change_feed import ChangeEvent, read_changes
+from parakv._errors import RETRYABLE_ERRORS, AmbiguousCommitError, ClientClosedError, RequestError, TransportError
+from parakv._node_pool import NodeConnection, NodePool, Response
+from parakv._requests import Bytes, encode_keys, encode_span, scan_pages
+from parakv._transaction import Transaction, TransactionStream
+from parakv.v1 import key_value_pb2 as api
+from parakv.v1.change_feed_pb2 import ReadChangesRequest
+
+_SERVICE_PATH = "/parakv.v1.KeyValue/"
+_MAX_BACKOFF_SECONDS = 0.2
+
+Value = TypeVar("Value")
+
+
+@dataclass(frozen=True)
+class CommitResult:
+    """balances has one entry per add with with_result. It is None if it was unreadable, or is no longer an integer."""
+
+    commit_timestamp: int
+    balances: list[int | None]
+
+
+@dataclass(frozen=True)
+class TransactionResult(CommitResult, Generic[Value]):
+    """value is the result of the callback in the attempt that committed."""
+
+    value: Value
+
+
+class _CallbackError(Exception):
+    """Carries a caller's exception through the retry loop, which must not retry it."""
+
+    def __init__(self, error: Exception) -> None:
+        self.error = error
+
+
+def _parse_balance(text: bytes) -> int | None:
+    return int(text) if re.fullmatch(rb"-?\d{1,39}", text) else None
+
+
+class Client:
+    """A client of one cluster, for any number of threads. Create it after any fork.
+
+    endpoints are the HOST:PORT of nodes or load balancers. tls_directory has ca.crt, tls.crt and tls.key.
+    timeout_seconds limits a call with its retries, and separately the resolution of its commit.
+    """
+
+    def __init__(
+        self, endpoints: Sequence[str], *, tls_directory: str | Path | None = None, timeout_seconds: float = 10
+    ) -> None:
+        if isinstance(endpoints, str) or not endpoints:
+            raise ValueError("endpoints must be a non-empty list of HOST:PORT")
+        if not 0 < timeout_seconds <= 300:
+            raise ValueError(f"timeout_seconds={timeout_seconds} must be in (0, 300]")
+        self._timeout_seconds = timeout_seconds
+        self._pool = NodePool(endpoints, tls_directory)
+        self._timestamp_lock = threading.Lock()
+        self._highest_commit_timestamp = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the connections. Commits in progress may raise AmbiguousCommitError."""
+        self._pool.close()
+
+    def commit_batch(self, operations: Iterable[api.Operation]) -> CommitResult:
+        """Apply operations in order, all or none, at most once."""
+        batch = list(operations)
+        if not batch:
+            raise ValueError("operations must not be empty")
+
+        def run_attempt(node: NodeConnection, deadline: float, options: api.TransactionOptions) -> CommitResult:
+            timeout_microseconds = max(int((deadline - time.monotonic()) * 1e6), 1)
+            id_request = api.CreateTransactionIdRequest(
+                record_key=batch[0].key, timeout_microseconds=timeout_microseconds
+            )
+            created = node.call_unary(
+                _SERVICE_PATH + "CreateTransactionId", id_request, api.CreateTransactionIdResponse, deadline
+            )
+            request = api.CommitBatchRequest(transaction_id=created.transaction_id, operations=batch, options=options)
+            return self._resolve_commit(
+                created.transaction_id,
+                batch,
+                lambda: node.call_unary(_SERVICE_PATH + "CommitBatch", request, api.CommitResponse, deadline),
+            )
+
+        return self._retry_attempts(run_attempt)
+
+    def run_transaction(self, callback: Callable[[Transaction], Value]) -> TransactionResult[Value]:
+        """Run callback and commit, and repeat both after a retryable abort. An exception from callback rolls back."""
+
+        def run_attempt(
+            node: NodeConnection, deadline: float, options: api.TransactionOptions
+        ) -> TransactionResult[Value]:
+            with closing(TransactionStream(node, options, deadline)) as transaction:
+                try:
+                    value = callback(transaction)
+                except Exception as error:
+                    if error is transaction.failure:
+                        raise
+                    raise _CallbackError(error) from None
+                transaction_id = transaction.prepare_commit()
+                if not transaction_id:
+                    return TransactionResult(0, [], value)
+                result = self._resolve_commit(transaction_id, transaction.operations, transaction.send_commit)
+                return TransactionResult(result.commit_timestamp, result.balances, value)
+
+        try:
+            return self._retry_attempts(run_attempt)
+        except _CallbackError as wrapper:
+            callback_error = wrapper.error
+        raise callback_error
+
+    def get_rows(self, keys: Iterable[Bytes], *, read_timestamp: int = 0) -> list[api.Row]:
+        """Return one row per key, from one snapshot: the newest, or that of read_timestamp."""
+        request = api.GetRequest(keys=encode_keys(keys), read_timestamp=read_timestamp)
+        return list(self._retry_unary("Get", request, api.GetResponse).rows)
+
+    def scan_rows(
+        self,
+        start: Bytes = b"",
+        end: Bytes = b"",
+        *,
+        reverse: bool = False,
+        limit: int | None = None,
+        read_timestamp: int = 0,
+    ) -> Iterator[api.Row]:
+        """Yield the rows from start, inclusive, to end, exclusive, from one snapshot. The timeout is per page."""
+        request = api.ScanRequest(span=encode_span(start, end), reverse=reverse, read_timestamp=read_timestamp)
+        return scan_pages(request, limit, lambda page: self._retry_unary("Scan", page, api.ScanResponse))
+
+    def open_snapshot(self) -> int:
+        """Return a timestamp that includes every transaction acknowledged before the call."""
+        return self._retry_unary("OpenSnapshot", api.OpenSnapshotRequest(), api.OpenSnapshotResponse).read_timestamp
+
+    def read_changes(
+        self, after: int, *, until: int = 0, spans: Iterable[tuple[Bytes, Bytes]] = ()
+    ) -> Generator[ChangeEvent, None, None]:
+        """Yield the transactions above the timestamp after, in order, each once. It retries until close()."""
+        encoded_spans = [encode_span(start, end) for start, end in spans]
+        return read_changes(
+            self._pool, ReadChangesRequest(spans=encoded_spans, after_timestamp=after, until_timestamp=until)
+        )
+
+    def get_outcome(self, transaction_id: bytes) -> int | None:
+        """Return the commit timestamp of transaction_id, or None if it is aborted. It aborts an undecided one."""
+        request = api.GetOutcomeRequest(transaction_id=transaction_id)
+        try:
+            response = self._retry_unary("GetOutcome", request, api.GetOutcomeResponse)
+        except Exception as error:
+            # Even a definite failure of the query says nothing about the commit.
+            raise AmbiguousCommitError(transaction_id) from error
+        if response.outcome == api.OUTCOME_ABORTED:
+            return None
+        if response.outcome != api.OUTCOME_COMMITTED:
+            raise AmbiguousCommitError(transaction_id)
+        self._observe_commit(response.commit_timestamp)
+        return response.commit_timestamp
+
+    def _observe_commit(self, commit_timestamp: int) -> None:
+        with self._timestamp_lock:
+            self._highest_commit_timestamp = max(self._highest_commit_timestamp, commit_timestamp)
+
+    def _resolve_commit(
+        self, transaction_id: bytes, operations: list[api.Operation], send_commit: Callable[[], api.CommitResponse]
+    ) -> CommitResult:
+        """Call send_commit. Raise a RequestError only with proof that transaction_id did not commit."""
+        try:
+            response = send_commit()
+        except TransportError:
+            commit_timestamp = self.get_outcome(transaction_id)
+            if commit_timestamp is None:
+                raise
+            return CommitResult(commit_timestamp, self._read_balances(operations, commit_timestamp))
+        self._observe_commit(response.commit_timestamp)
+        return CommitResult(
+            response.commit_timestamp, [_parse_balance(balance.value.encode()) for balance in response.balances]
+        )
+
+    def _read_balances(self, operations: list[api.Operation], commit_timestamp: int) -> list[int | None]:
+        keys = [operation.key for operation in operations if operation.with_result]
+        try:
+            rows = self.get_rows(keys, read_timestamp=commit_timestamp) if keys else []
+        except (RequestError, ClientClosedError):
+            # The transaction has committed, so a failed read must not fail the call.
+            return [None] * len(keys)
+        return [_parse_balance(row.value) for row in rows]
+
+    def _retry_unary(self, method_name: str, request: Message, response_class: type[Response]) -> Response:
+        return self._retry_attempts(
+            lambda node, deadline, _: node.call_unary(_SERVICE_PATH + method_name, request, response_class, deadline)
+        )
+
+    def _retry_attempts(self, run_attempt: Callable[[NodeConnection, float, api.TransactionOptions], Value]) -> Value:
+        """Repeat run_attempt on the next node after each retryable error, until the timeout."""
+        deadline = time.monotonic() + self._timeout_seconds
+        priority = 0
+        max_backoff_seconds = 0.001
+        while True:
+            options = api.TransactionOptions(priority=priority, after_timestamp=self._highest_commit_timestamp)
+            try:
+                return run_attempt(self._pool.select_node(), deadline, options)
+            except RETRYABLE_ERRORS as error:
+                max_backoff_seconds = min(2 * max_backoff_seconds, _MAX_BACKOFF_SECONDS)
+                backoff_seconds = random.uniform(0, max_backoff_seconds)
+                if time.monotonic() + backoff_seconds >= deadline:
+                    raise
+                priority = error.detail.priority or priority
+            time.sleep(backoff_seconds)

@@ -1,0 +1,103 @@
+"""Interactive transactions."""
+
+from collections.abc import Iterable, Iterator
+from queue import SimpleQueue
+from typing import Protocol
+
+from parakv._errors import convert_status
+from parakv._node_pool import NodeConnection, encode_message
+from parakv._requests import Bytes, encode_keys, encode_span, scan_pages
+from parakv.v1 import key_value_pb2 as api
+
+
+class Transaction(Protocol):
+    """One attempt of a serializable transaction, for one thread at a time. Reads see its own writes."""
+
+    def get_rows(self, keys: Iterable[Bytes], *, for_update: bool = False) -> list[api.Row]:
+        """Return one row per key. for_update makes other writers of the keys wait."""
+
+    def scan_rows(
+        self, start: Bytes = b"", end: Bytes = b"", *, reverse: bool = False, limit: int | None = None
+    ) -> Iterator[api.Row]:
+        """Yield the rows from start, inclusive, to end, exclusive. An empty end is the end of the key space."""
+
+    def add_operations(self, *operations: api.Operation) -> None:
+        """Buffer operations until the next read or the commit, which reports their failure."""
+
+
+class TransactionStream:
+    """Runs a Transaction on one Transact stream."""
+
+    def __init__(self, node: NodeConnection, options: api.TransactionOptions, deadline: float) -> None:
+        self.operations: list[api.Operation] = []
+        # The error that ended the stream. Every later step raises it.
+        self.failure: BaseException | None = None
+        self._options = options
+        self._requests: SimpleQueue[bytes] = SimpleQueue()
+        # No step is empty, so b"" closes the sending side.
+        requests = iter(self._requests.get, b"")
+        self._responses = node.call_stream(
+            "/parakv.v1.KeyValue/Transact", requests, api.TransactionStepResponse, deadline
+        )
+        self._transaction_id = b""
+        self._sent_operation_count = 0
+        self._step_count = 0
+        self._is_finished = False
+
+    def get_rows(self, keys: Iterable[Bytes], *, for_update: bool = False) -> list[api.Row]:
+        request = api.GetRequest(keys=encode_keys(keys), for_update=for_update)
+        return list(self._send_step(api.TransactionStep(get=request)).get.rows)
+
+    def scan_rows(
+        self, start: Bytes = b"", end: Bytes = b"", *, reverse: bool = False, limit: int | None = None
+    ) -> Iterator[api.Row]:
+        request = api.ScanRequest(span=encode_span(start, end), reverse=reverse)
+        return scan_pages(request, limit, lambda page: self._send_step(api.TransactionStep(scan=page)).scan)
+
+    def add_operations(self, *operations: api.Operation) -> None:
+        self._check_open()
+        self.operations.extend(operations)
+
+    def prepare_commit(self) -> bytes:
+        """Return the ID that the commit needs, or b"" if the transaction has no read and no operation."""
+        self._check_open()
+        if self._step_count == 0 and self.operations:
+            self._send_step(api.TransactionStep())
+        return self._transaction_id
+
+    def send_commit(self) -> api.CommitResponse:
+        step = api.TransactionStep(transaction_id=self._transaction_id, commit=api.CommitTransaction())
+        return self._send_step(step).commit
+
+    def close(self) -> None:
+        """End the stream, which rolls the transaction back unless it has committed."""
+        self._is_finished = True
+        self._responses.close()
+        self._requests.put(b"")
+
+    def _check_open(self) -> None:
+        if self._is_finished:
+            raise RuntimeError("the transaction was used after its callback returned")
+        if self.failure is not None:
+            raise self.failure
+
+    def _send_step(self, step: api.TransactionStep) -> api.TransactionStepResponse:
+        self._check_open()
+        self._step_count += 1
+        step.step_number = self._step_count
+        if self._step_count == 1:
+            step.begin.options.CopyFrom(self._options)
+        step.operations.extend(self.operations[self._sent_operation_count :])
+        self._sent_operation_count = len(self.operations)
+        try:
+            self._requests.put(encode_message(step))
+            if step.HasField("commit"):
+                self._requests.put(b"")
+            response = next(self._responses, None)
+            if response is None:
+                raise convert_status("UNAVAILABLE", "the Transact stream ended without a response")
+        except BaseException as error:
+            self.failure = error
+            raise
+        self._transaction_id = self._transaction_id or response.transaction_id
+        return response

@@ -1,0 +1,199 @@
+"""The driver of the conformance suite. internal/harness/conformance/protocol_test.go defines its messages."""
+
+import json
+import random
+import sys
+import threading
+import time
+from base64 import b64decode, b64encode
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
+
+import parakv
+
+Message = dict[str, Any]
+
+
+class CallbackError(Exception):
+    pass
+
+
+def encode_bytes(data: bytes) -> str:
+    return b64encode(data).decode()
+
+
+def encode_row(key: bytes, value: bytes, exists: bool, timestamp: int) -> Message:
+    return {"key": encode_bytes(key), "value": encode_bytes(value), "exists": exists, "timestamp": str(timestamp)}
+
+
+def encode_rows(rows: list[parakv.Row]) -> Message:
+    return {"rows": [encode_row(row.key, row.value, row.exists, row.commit_timestamp) for row in rows]}
+
+
+def encode_commit(result: parakv.CommitResult) -> Message:
+    return {"timestamp": str(result.commit_timestamp), "balances": [str(balance) for balance in result.balances]}
+
+
+def encode_error(error: Exception) -> Message:
+    match error:
+        case CallbackError():
+            return {"kind": "callback"}
+        case parakv.AmbiguousCommitError():
+            return {"kind": "ambiguous", "transaction_id": encode_bytes(error.transaction_id)}
+        case parakv.ConditionFailedError():
+            return {
+                "kind": "condition_failed",
+                "key": encode_bytes(error.key),
+                "operation_index": error.condition.operation_index,
+                "failure": error.condition.failure,
+                "current_value": encode_bytes(error.condition.current_value),
+            }
+        case parakv.LimitExceededError():
+            return {"kind": "limit_exceeded", "limit_name": error.limit.name}
+        case parakv.HistoryExpiredError():
+            return {"kind": "history_expired"}
+        case parakv.UnavailableError():
+            return {"kind": "unavailable"}
+        case parakv.RequestError():
+            return {"kind": parakv.ErrorReason.Name(error.reason).removeprefix("ERROR_REASON_").lower()}
+    return {"kind": repr(error)}
+
+
+def decode_operation(message: Message) -> parakv.Operation:
+    key = b64decode(message["key"])
+    if message["type"] == "add":
+        options = {name: message[name] for name in ("allow_negative", "create_if_absent", "with_result", "is_wide")}
+        options |= {name: int(message[name]) for name in ("minimum", "maximum") if name in message}
+        return parakv.add(key, int(message["delta"]), **options)
+    with_value = {"put": parakv.put, "put_if_absent": parakv.put_if_absent, "check_value": parakv.check_value}
+    if message["type"] in with_value:
+        return with_value[message["type"]](key, b64decode(message["value"]))
+    without_value = {
+        "delete": parakv.delete_key,
+        "check_exists": parakv.check_exists,
+        "check_absent": parakv.check_absent,
+    }
+    return without_value[message["type"]](key)
+
+
+def decode_keys(request: Message) -> list[bytes]:
+    return [b64decode(key) for key in request["keys"]]
+
+
+def decode_scan(request: Message) -> Message:
+    return {
+        "start": b64decode(request["start"]),
+        "end": b64decode(request["end"]),
+        "reverse": request["reverse"],
+        "limit": request.get("limit"),
+    }
+
+
+def run_steps(transaction: parakv.Transaction, steps: list[Message]) -> list[parakv.Row]:
+    rows: list[parakv.Row] = []
+    for step in steps:
+        match step["call"]:
+            case "fail":
+                raise CallbackError
+            case "batch":
+                transaction.add_operations(*map(decode_operation, step["operations"]))
+            case "get":
+                rows += transaction.get_rows(decode_keys(step), for_update=True)
+            case "get_ignoring_error":
+                with suppress(parakv.RequestError):
+                    transaction.get_rows(decode_keys(step))
+            case "scan":
+                rows += transaction.scan_rows(**decode_scan(step))
+            case "increment":
+                [row] = transaction.get_rows(decode_keys(step))
+                transaction.add_operations(parakv.put(row.key, str(int(row.value or 0) + 1)))
+    return rows
+
+
+def collect_changes(client: parakv.Client, request: Message) -> list[list[Message]]:
+    transactions = []
+    span = (b64decode(request["start"]), b64decode(request["end"]))
+    for event in client.read_changes(int(request["timestamp"]), until=int(request["until"]), spans=[span]):
+        if event.changes:
+            transactions.append(
+                [
+                    encode_row(change.key, change.value, not change.is_deleted, event.timestamp)
+                    for change in event.changes
+                ]
+            )
+        if any(encode_bytes(change.key) in request.get("keys", []) for change in event.changes):
+            break
+    return transactions
+
+
+def run_load(client: parakv.Client, request: Message) -> list[float]:
+    accounts = decode_keys(request)
+    latencies: list[float] = []
+    end_time = time.monotonic() + request["duration_milliseconds"] / 1000
+
+    def run_worker(_: int) -> None:
+        while (start_time := time.monotonic()) < end_time:
+            request_id = random.getrandbits(63)
+            source, target = (accounts[int(random.random() ** 3 * len(accounts))] for _ in range(2))
+            client.commit_batch(
+                [
+                    parakv.put_if_absent(f"request/{request_id}", "1"),
+                    parakv.add(source, -1),
+                    parakv.add(target, 1),
+                    parakv.put(f"entry/{request_id}", "1"),
+                ]
+            )
+            latencies.append((time.monotonic() - start_time) * 1000)
+
+    with ThreadPoolExecutor(request["worker_count"]) as executor:
+        list(executor.map(run_worker, range(request["worker_count"])))
+    return latencies
+
+
+def run_request(client: parakv.Client, request: Message) -> Message:
+    read_timestamp = int(request["timestamp"])
+    match request["call"]:
+        case "batch":
+            return encode_commit(client.commit_batch(map(decode_operation, request["operations"])))
+        case "transaction":
+            result = client.run_transaction(lambda transaction: run_steps(transaction, request["steps"] or []))
+            return encode_commit(result) | encode_rows(result.value)
+        case "get":
+            return encode_rows(client.get_rows(decode_keys(request), read_timestamp=read_timestamp))
+        case "scan":
+            return encode_rows(list(client.scan_rows(**decode_scan(request), read_timestamp=read_timestamp)))
+        case "snapshot":
+            return {"timestamp": str(client.open_snapshot())}
+        case "outcome":
+            return {"timestamp": str(client.get_outcome(b64decode(request["transaction_id"])) or 0)}
+        case "changes":
+            return {"transactions": collect_changes(client, request)}
+        case "load":
+            return {"latency_milliseconds": run_load(client, request)}
+    raise ValueError(f"unknown call={request['call']}")
+
+
+def serve_requests(config: Message) -> None:
+    output_lock = threading.Lock()
+    client = parakv.Client(
+        config["endpoints"],
+        tls_directory=config["tls_directory"] or None,
+        timeout_seconds=config["timeout_milliseconds"] / 1000,
+    )
+
+    def respond_to_request(request: Message) -> None:
+        try:
+            response = run_request(client, request)
+        except Exception as error:
+            response = {"error": encode_error(error)}
+        with output_lock:
+            print(json.dumps({"id": request["id"]} | response), flush=True)
+
+    with client:
+        for line in sys.stdin:
+            threading.Thread(target=respond_to_request, args=(json.loads(line),)).start()
+
+
+if __name__ == "__main__":
+    serve_requests(json.loads(sys.argv[1]))

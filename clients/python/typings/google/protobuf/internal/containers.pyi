@@ -1,0 +1,6 @@
+from typing import TypeVar
+
+_Item = TypeVar("_Item")
+
+class RepeatedCompositeFieldContainer(list[_Item]): ...
+class RepeatedScalarFieldContainer(list[_Item]): ...
