@@ -43,3 +43,14 @@ Balancing spreads adjacent ranges over all groups, so nearly every merge needs m
 - The target is the group with most of the run's bytes, so an empty range moves to its neighbor, and never the reverse.
 
 In the model, time-ordered keys with expiry kept 9 nodes between 100 and 150 ranges while 585 were created, and each byte was copied 2.2 times. Balancing alone copies a byte twice on three triples.
+
+## Real processes
+
+docs/benchmarks.md has two runs of 20 minutes with expiry. Both used one or three cores of a busy machine, so their latencies mean nothing.
+
+- The first overloaded its cores. Its writer of time-ordered rows commits one batch at a time, so it wrote little and caused only 24 merges. Its range count rose by about ten between minutes 10 and 15, and then stayed within 86 to 89.
+  The likely cause is that a range of random keys splits at a peak of its garbage, and never gets small enough to merge. That was not traced.
+- The second had the load on the time-ordered rows: 172 merges, and a count between 32 and 46 from the first minute on.
+- Mean memory still rose slowly from the third to the last quarter: 511 to 518 MB, and 303 to 313 MB. The budget was 537 MB, so caches were probably still filling, but no heap profile confirms that. Disk use did not rise then.
+
+The random simulation removes boundaries directly in two thirds of its seeds. Its rounds are too short for the planner's delays, so some seeds now wait for the planner's first merge and then run a round of faults. The planner merged ranges in 14 of 200 new seeds, and all 200 passed.
