@@ -160,8 +160,12 @@ func (d *driver) startLoops(credentials *certs.Credentials, lookupAddress func(*
 func (d *driver) openLogSyncer() {
 	writer, err := d.node.NewLogWriter()
 	d.logSyncer = newLogSyncer(d.node, writer, d.cancel)
-	for index := 0; err == nil && index < d.config.ShardCount; index++ {
-		err = d.pollers[index].WatchEvent(writer.GetEventDescriptor(), d.logSyncer.advanceWrites)
+	if err == nil {
+		err = d.pollers[0].WatchEvent(writer.GetEventDescriptor(), d.logSyncer.advanceWrites)
+	}
+	// While the shards share the first thread, each write would otherwise wake the other threads for nothing.
+	for index := 1; err == nil && index < d.config.ShardCount; index++ {
+		err = d.pollers[index].WatchEventWhileActive(writer.GetEventDescriptor(), d.logSyncer.advanceWrites)
 	}
 	if err != nil {
 		d.config.Logger.Info("the log uses blocking writes", "cause", err)

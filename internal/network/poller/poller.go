@@ -70,6 +70,7 @@ type Poller struct {
 	isWoken, isSleeping, isStopped atomic.Bool
 	alarmAt                        atomic.Int64
 	onAlarm                        func()
+	watchesOnlyWhileActive         bool
 	// hasReceived is set by each socket event, and cleared by Run.
 	hasReceived bool
 	// checkedAt is the start of the latest check for events, and previousCheckAt that of the one before.
@@ -119,6 +120,13 @@ func (p *Poller) WatchEvent(descriptor int, handler func()) error {
 		p.isSleeping.Store(false) // A Wake by handler then needs no system call.
 		handler()
 	})
+}
+
+// WatchEventWhileActive is WatchEvent for a Poller that only assists another one. It ignores the
+// eventfd from parkDelay after an iteration until the next, so that increments do not wake an unused loop.
+func (p *Poller) WatchEventWhileActive(descriptor int, handler func()) error {
+	p.watchesOnlyWhileActive = true
+	return p.WatchEvent(descriptor, handler)
 }
 
 // SetAlarmHandler must be called before Run and SetAlarm.
@@ -174,6 +182,9 @@ func (p *Poller) Run(runIteration func() time.Duration) {
 			activeAt, iterationAt = now, now+sleepTime
 		}
 		load.observeWork(now, now-startedAt)
+		if p.watchesOnlyWhileActive {
+			p.system.setWatching(now < activeAt+parkDelay)
+		}
 		if wasParked {
 			// This thread was the runtime's network poller. Gosched starts another.
 			yieldedAt, wasParked = now, false

@@ -29,6 +29,9 @@ type systemPoller struct {
 	timerAt        time.Duration
 	events         [128]unix.EpollEvent
 	onWatchedEvent func()
+	// watchedEvent is the descriptor of watchEvent. It is in both epoll sets while isWatching is set.
+	watchedEvent int
+	isWatching   bool
 	// collectedAt is the time of the latest check of all sockets.
 	collectedAt time.Duration
 	// gate is in the runtime's poller and contains epoll, armed only while parked.
@@ -90,10 +93,27 @@ func changeInterest(epoll, descriptor int, previous, next eventMask) error {
 }
 
 func (s *systemPoller) watchEvent(descriptor int, handler func()) error {
-	s.onWatchedEvent = handler
+	s.watchedEvent, s.onWatchedEvent, s.isWatching = descriptor, handler, true
+	return s.controlWatchedEvent(unix.EPOLL_CTL_ADD)
+}
+
+// setWatching follows watchEvent. An eventfd that was incremented at any earlier time is reported once when the watch resumes.
+func (s *systemPoller) setWatching(isWatching bool) {
+	if isWatching == s.isWatching {
+		return
+	}
+	s.isWatching = isWatching
+	operation := unix.EPOLL_CTL_DEL
+	if isWatching {
+		operation = unix.EPOLL_CTL_ADD
+	}
+	_ = s.controlWatchedEvent(operation) // Another Poller always watches, so a failure costs only time.
+}
+
+func (s *systemPoller) controlWatchedEvent(operation int) error {
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: watchedEventKey}
 	return os.NewSyscallError("epoll_ctl", errors.Join(
-		unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, descriptor, &event), unix.EpollCtl(s.undelayedEpoll, unix.EPOLL_CTL_ADD, descriptor, &event)))
+		unix.EpollCtl(s.epoll, operation, s.watchedEvent, &event), unix.EpollCtl(s.undelayedEpoll, operation, s.watchedEvent, &event)))
 }
 
 func (s *systemPoller) interrupt() {

@@ -51,6 +51,8 @@ func (*systemPoller) setUndelayedInterest(int, eventMask, eventMask) error { ret
 
 func (*systemPoller) watchEvent(int, func()) error { return errors.ErrUnsupported }
 
+func (*systemPoller) setWatching(bool) {}
+
 // interrupt may find the pipe full, which interrupts just as well.
 func (s *systemPoller) interrupt() { _, _ = unix.Write(s.pipe[1], []byte{0}) }
 
