@@ -38,7 +38,7 @@ On a 32-core AMD EPYC machine with a contended host, three alternating runs of 6
 
 The runtime maps its heap anew as it grows, which drops any earlier advice. So a node allocates the region at its start without touching it, frees it, and then advises it.
 Nothing becomes resident before the heap needs it, apart from up to 8 MiB that a goroutine faults ahead, so that an event loop rarely clears 2 MiB itself.
-With a lead of 16 MiB, a nearly idle node had 120 MiB resident instead of 100.
+A first version led by 16 MiB, and the sizing of the heap took its reservation for load, so a nearly idle node had 120 MiB resident instead of 100.
 
 If the hypervisor backs memory on first use, a fault blocks its core for [13 to 23 ms](store-stalls.md), so there is a fallback to small pages. It used to follow one fault with
 over 2 ms of elapsed time, which any preemption caused, so the store's buffers lost their huge pages in every run. It now takes the thread's CPU time, and three slow faults in a row or over a fifth of all.

@@ -4,6 +4,7 @@
 
 A transfer costs the nodes about 200 µs of CPU at the peak, and the target is 110. [cpu-per-transfer.md](cpu-per-transfer.md) found a flat profile, so
 three designs were to remove work instead: resolve by batch, followers that build no locks, and one log per triple. **None comes near the target, and none is merged.**
+[cpu-in-small-steps.md](cpu-in-small-steps.md) has the later steps, and a finer method.
 
 ## Method
 
