@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/chunking"
 )
@@ -97,31 +99,39 @@ func (c *connection) takeChunk() *byteBuffer {
 	return nil
 }
 
-// receiveChunk belongs to the receiver. It returns the message that chunk completes, or nil.
-func (c *connection) receiveChunk(chunk *parakvv1.Chunk) ([]byte, error) {
+// download is the message whose chunks are arriving. It belongs to the receiver.
+type download struct {
+	// message is nil, or a pooled buffer of which receivedBytes are filled.
+	message       *[]byte
+	receivedBytes int
+}
+
+// receiveChunk returns the message that chunk completes, or nil.
+func (c *connection) receiveChunk(chunk *parakvv1.Chunk) (*[]byte, error) {
 	if chunk.MessageBytes > 0 {
-		c.download = make([]byte, 0, min(chunk.MessageBytes, parakvv1.MaxMessageBytes))
+		c.download = download{message: mem.DefaultBufferPool().Get(int(min(chunk.MessageBytes, parakvv1.MaxMessageBytes)))}
 	}
-	if len(chunk.Data) > cap(c.download)-len(c.download) {
+	message := c.download.message
+	if message == nil || len(chunk.Data) > len(*message)-c.download.receivedBytes {
 		return nil, fmt.Errorf("chunk_bytes=%d exceeds the rest of its message", len(chunk.Data))
 	}
-	c.download = append(c.download, chunk.Data...)
+	c.download.receivedBytes += copy((*message)[c.download.receivedBytes:], chunk.Data)
 	c.mutex.Lock()
 	c.receivedChunkBytes, c.needsAcknowledgement = c.receivedChunkBytes+uint64(len(chunk.Data)), true
 	c.mutex.Unlock()
 	c.wakeSender()
-	if len(c.download) < cap(c.download) {
+	if c.download.receivedBytes < len(*message) {
 		return nil, nil
 	}
-	message := c.download
-	c.download = nil
+	c.download = download{}
 	return message, nil
 }
 
 // decodeDownload runs beside the receiver, because a page of rows takes milliseconds.
-func (c *connection) decodeDownload(message []byte) {
+func (c *connection) decodeDownload(message *[]byte) {
+	defer mem.DefaultBufferPool().Put(message)
 	var frame parakvv1.ResponseFrame
-	if err := frame.UnmarshalVT(message); err != nil {
+	if err := frame.UnmarshalVT(*message); err != nil {
 		c.cancel(fmt.Errorf("decode a chunked response: %w", err))
 		return
 	}

@@ -75,8 +75,7 @@ type connection struct {
 	// isWriting is set while the sender is in sendFrame, which blocks if the node does not read.
 	isWriting atomic.Bool
 
-	// download is the message whose chunks are arriving. It belongs to the receiver.
-	download []byte
+	download download
 
 	mutex  sync.Mutex
 	queue  []*call
@@ -205,10 +204,12 @@ func (c *connection) receiveFrames(pool *pool) error {
 	var frame parakvv1.ResponseFrame
 	var calls []*call
 	var protocolErr error
+	var chunk parakvv1.Chunk
 	var decoders sync.WaitGroup
 	defer decoders.Wait()
 	for {
-		frame = parakvv1.ResponseFrame{Responses: frame.Responses[:0]}
+		chunk.Data, chunk.MessageBytes = chunk.Data[:0], 0
+		frame = parakvv1.ResponseFrame{Responses: frame.Responses[:0], Chunk: &chunk}
 		if err := c.stream.receiveFrame(&frame); err != nil {
 			return cmp.Or(protocolErr, err)
 		}
@@ -235,10 +236,10 @@ func (c *connection) receiveFrames(pool *pool) error {
 			c.releaseOverdueCommits(frame.ClusterTime)
 		}
 		clear(frame.Responses)
-		if frame.Chunk == nil {
+		if len(chunk.Data) == 0 {
 			continue
 		}
-		message, err := c.receiveChunk(frame.Chunk)
+		message, err := c.receiveChunk(&chunk)
 		if err != nil {
 			return err
 		}

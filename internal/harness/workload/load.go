@@ -67,6 +67,16 @@ func (l *Load) waitForResponses(ctx context.Context, expectedCount int, outcomes
 	}
 }
 
+// countBulkReaders counts the kinds of readers that a ledger would run in other processes than its transfers.
+func (c *Config) countBulkReaders() (count int) {
+	for _, isEnabled := range []bool{c.Audit, c.Feed, c.ScanCount > 0} {
+		if isEnabled {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *Config) countNeededProcessors() int {
 	const closedLoopCount, spareCount, transfersPerProcessor = 8, 2, 20_000
 	// A unary call costs this many times as much as a call of the Go client.
@@ -80,7 +90,7 @@ func (c *Config) countNeededProcessors() int {
 	}
 	const callsPerStatement = 3
 	callRate := c.Rate * math.Round(1+c.ReadsPerTransfer+callsPerStatement*c.StatementsPerTransfer)
-	return min(costFactor*closedLoopCount, spareCount+costFactor*int(math.Ceil(callRate/transfersPerProcessor)))
+	return c.countBulkReaders() + min(costFactor*closedLoopCount, spareCount+costFactor*int(math.Ceil(callRate/transfersPerProcessor)))
 }
 
 // runLoad runs the warm-up and the measured interval, and returns when every

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -38,34 +39,43 @@ func (r *requestStream) queueChunkedResponse(response queuedFrame, framedBytes i
 // sendChunks encodes and sends the queued responses beside the event loops, until none is left or the stream has failed.
 func (r *requestStream) sendChunks() {
 	for isFinished := false; !isFinished; {
-		var message encodedFrame
-		for _, response := range r.takeChunkedResponses() {
+		responses, byteCount := r.takeChunkedResponses()
+		if len(responses) == 0 {
+			return
+		}
+		buffer := mem.DefaultBufferPool().Get(byteCount + frameSpareBytes)
+		message := encodedFrame(*buffer)[:0]
+		for _, response := range responses {
 			message = appendResponse(message, response.large, response.responseBytes)
 		}
-		for offset := 0; offset < len(message); {
-			chunk := &parakvv1.Chunk{Data: message[offset:]}
-			if offset == 0 {
-				chunk.MessageBytes = uint32(len(message))
-			}
-			isFinished = r.queueChunk(chunk)
-			r.backend.unflushed.flushStreams()
-			offset += len(chunk.Data)
-		}
-		isFinished = isFinished || len(message) == 0
+		isFinished = r.sendMessage(message)
+		mem.DefaultBufferPool().Put(buffer)
 	}
 }
 
-// takeChunkedResponses returns the responses that share the next message.
-func (r *requestStream) takeChunkedResponses() (taken []queuedFrame) {
+// sendMessage reports whether no other message follows.
+func (r *requestStream) sendMessage(message []byte) (isLast bool) {
+	chunk := &parakvv1.Chunk{MessageBytes: uint32(len(message))}
+	for len(message) > 0 {
+		chunk.Data = message
+		isLast = r.queueChunk(chunk)
+		r.backend.unflushed.flushStreams()
+		message, chunk.MessageBytes = message[len(chunk.Data):], 0
+	}
+	return isLast
+}
+
+// takeChunkedResponses returns the responses that share the next message, and its size.
+func (r *requestStream) takeChunkedResponses() (taken []queuedFrame, byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	queue, byteCount := r.download.queue, 0
+	queue := r.download.queue
 	for len(queue) > 0 && (len(taken) == 0 || byteCount+queue[0].responseBytes <= chunking.MaxChunkBytes) {
-		taken, byteCount = append(taken, queue[0]), byteCount+queue[0].responseBytes
+		taken, byteCount = append(taken, queue[0]), byteCount+measureFramedBytes(queue[0].responseBytes)
 		queue[0], queue = queuedFrame{}, queue[1:]
 	}
 	r.download.queue = queue
-	return taken
+	return taken, byteCount
 }
 
 // queueChunk waits for the window, and cuts chunk.Data to it. It reports whether that was the last chunk.

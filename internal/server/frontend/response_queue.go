@@ -42,11 +42,14 @@ func (f encodedFrame) SizeVT() int { return len(f) }
 // MarshalToSizedBufferVT implements encodableMessage.
 func (f encodedFrame) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, f), nil }
 
+// frameSpareBytes is the capacity for the fields that follow the responses of a frame.
+const frameSpareBytes = 64
+
+func measureFramedBytes(responseBytes int) int { return 1 + protowire.SizeBytes(responseBytes) }
+
 // appendMessage requires that messageBytes is the encoded size of message.
 func appendMessage(buffer []byte, message encodableMessage, messageBytes int) []byte {
-	// The spare capacity is for the fields that follow the responses of a frame.
-	const spareBytes = 64
-	buffer = slices.Grow(buffer, messageBytes+spareBytes)[:len(buffer)+messageBytes]
+	buffer = slices.Grow(buffer, messageBytes+frameSpareBytes)[:len(buffer)+messageBytes]
 	if _, err := message.MarshalToSizedBufferVT(buffer[len(buffer)-messageBytes:]); err != nil {
 		panic("encode a response: " + err.Error())
 	}
@@ -76,7 +79,7 @@ func (r *requestStream) queueResponse(response *parakvv1.Response, requestBytes 
 		r.failLocked(status.Errorf(codes.ResourceExhausted, "the stream's unsent_bytes=%d exceeds max_unsent_bytes=%d", r.unsentBytes, maxUnsentBytes))
 		return
 	}
-	framedBytes := 1 + protowire.SizeBytes(responseBytes)
+	framedBytes := measureFramedBytes(responseBytes)
 	r.addUnsentBytes(framedBytes)
 	if r.download.isAccepted && !budget.IsSmall(responseBytes) && coordinator.HasRows(response) {
 		r.queueChunkedResponse(queuedFrame{large: response, responseBytes: responseBytes}, framedBytes)
