@@ -78,10 +78,12 @@ func (w *Write) Code(c *codec.Codec) {
 		c.Byte(&tag)
 	}
 	c.Bytes(&w.Key)
-	if w.Effect == EffectPut {
+	switch w.Effect {
+	case EffectPut:
 		c.Bytes(&w.Value)
-	} else if w.Effect == EffectAdd {
+	case EffectAdd:
 		c.WideInt(&w.Delta)
+	case EffectNone, EffectDelete:
 	}
 	if tag&originalTimestampFlag != 0 {
 		codec.Fixed(c, &w.OriginalTimestamp)
