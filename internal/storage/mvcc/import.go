@@ -14,6 +14,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
+// minImportSlotCount lets one Import decode while another syncs a table.
+const minImportSlotCount = 2
+
 // ErrKeyListsRequired reports that the store has a version whose deletion the exporter
 // may have collected. The Import has added nothing, and a stream with key lists must replace it.
 var ErrKeyListsRequired = errors.New("the import requires key lists")

@@ -113,7 +113,7 @@ func newStore(options Options) *Store {
 	s := &Store{
 		options:        options,
 		preloadSlots:   make(chan struct{}, maxRunningPreloads),
-		importSlots:    make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		importSlots:    make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, minImportSlotCount)),
 		pool:           writebuffer.NewPool(options.MemtableBytes),
 		repairer:       newRepairer(options),
 		revocations:    revocationList{last: &revocation{}},
