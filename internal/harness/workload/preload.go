@@ -74,7 +74,8 @@ func (h ledgerHistory) checkSample(ctx context.Context, source rowSource, concur
 		ids := part.appendRowIDs(nil, terms)
 		rows, err := part.readRows(ctx, source.GetMany, ids)
 		for index, row := range rows {
-			if expected := part.appendRowValue(nil, ids[index]); !bytes.Equal(row.Value, expected) {
+			mayHaveExpired := !row.Exists && part.isExpiring(ids[index])
+			if expected := part.appendRowValue(nil, ids[index]); !mayHaveExpired && !bytes.Equal(row.Value, expected) {
 				violations.addViolation("imported key=%x has exists=%t and value=%x, expected %x", part.makeKey(ids[index]), row.Exists, row.Value, expected)
 			}
 		}
