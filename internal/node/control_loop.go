@@ -101,6 +101,8 @@ func (c *controlLoop) handle(envelope *wire.Envelope) {
 	case *wire.SilenceReport:
 		c.node.liveness.HandleSilenceReport(envelope.From, body, c.context.Now)
 		c.scheduleLivenessTick()
+	case *wire.WriteGateReport:
+		c.handleWriteGateReport(envelope.From, body)
 	case *wire.OutageReport:
 		c.node.handleOutageReport(body)
 	case *wire.LoadReportRequest:

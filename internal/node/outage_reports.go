@@ -48,10 +48,8 @@ func (s *shard) reportOutages() {
 		_, isListed := slices.BinarySearch(o.groups, group)
 		return !isListed
 	})}
-	for index := 0; index < len(s.context.Directory.Nodes) && len(report.Groups) > 0; index++ {
-		if peer := &s.context.Directory.Nodes[index]; peer.HasAddress() {
-			s.send(peer.ID, wire.Envelope{Body: report})
-		}
+	if len(report.Groups) > 0 {
+		s.sendToAllNodes(report)
 	}
 }
 

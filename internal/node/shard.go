@@ -32,6 +32,8 @@ type shard struct {
 	nextTickAt           time.Duration
 	// restoreState is that of the latest directory that observe has seen.
 	restoreState uint64
+
+	writeGateReporter writeGateReporter
 }
 
 func newShard(n *Node, index int) *shard {
@@ -123,6 +125,7 @@ func (s *shard) tick() {
 		s.host.Tick()
 		s.tickAdmission()
 		s.reportOutages()
+		s.reportWriteGates()
 		s.countDeltas()
 	}
 	s.coordinator.RunDueTimers()

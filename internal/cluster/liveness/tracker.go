@@ -81,12 +81,11 @@ type peer struct {
 	hasSentData, isQuiet atomic.Bool
 	verified             atomic.Bool
 	// promisedEpoch is the epoch of this node's promise to the peer, or zero.
-	promisedEpoch      atomic.Uint64
-	support            atomic.Pointer[Support]
-	storagePressure    atomic.Uint32
-	maxGroupLockBytes  atomic.Uint32
-	pressureReportedAt atomic.Int64
-	directoryVersion   atomic.Uint64
+	promisedEpoch     atomic.Uint64
+	support           atomic.Pointer[Support]
+	storagePressure   atomic.Uint32
+	maxGroupLockBytes atomic.Uint32
+	directoryVersion  atomic.Uint64
 	// runFenceVersion is the DirectoryVersion of the peer's RunFence, or zero.
 	runFenceVersion atomic.Uint64
 
@@ -119,8 +118,6 @@ type Tracker struct {
 	leaderCount    atomic.Int32
 	// renewalClock is the cluster time at which extra heartbeats are due. It is zero while their Tick is requested.
 	renewalClock atomic.Uint64
-	// fullDiskReportedUntil is when the latest report of any full disk expires.
-	fullDiskReportedUntil atomic.Int64
 
 	lag          ownLag
 	stepDetector stepDetector

@@ -29,14 +29,12 @@ const (
 	PrepareConflict
 	// PrepareConditionFailed means that a key does not meet its write's conditions.
 	PrepareConditionFailed
-	// PrepareDiskFull means that a voter has no room for puts and adds.
-	PrepareDiskFull
+	// PrepareRefused means that the group's WriteGate refuses the Prepare, or that a full disk has no space for its locks.
+	PrepareRefused
 	// PrepareOverloaded means that the locks of other transactions fill the group's budget.
 	PrepareOverloaded
 	// PrepareQueueFull means that too many transactions wait for a key.
 	PrepareQueueFull
-	// PrepareLogFull means that a voter lags, and a log-only replica can retain no more entries for it.
-	PrepareLogFull
 )
 
 // Status is the state of a transaction according to its record's group. The zero
@@ -63,10 +61,10 @@ type PrepareResult struct {
 	Key []byte
 	// Version may be set with PrepareConditionFailed. It is a fresh read of Key at LockTimestamp.
 	Version *kv.Version
-	// FullGroup is set with PrepareLogFull.
-	FullGroup kv.GroupID
-	// FullNode is set with PrepareDiskFull. With PrepareLogFull, it is the node of the lagging voter.
-	FullNode kv.NodeID
+	// RefusingGroup, RefusalCause and FullNode are set with PrepareRefused. The last two are as in WriteGate.
+	RefusingGroup kv.GroupID
+	RefusalCause  GateCause
+	FullNode      kv.NodeID
 }
 
 func (*PrepareResult) GetKind() Kind { return KindPrepareResult }
@@ -75,7 +73,8 @@ func (m *PrepareResult) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Status)
 	codec.Fixed(c, &m.LockTimestamp)
 	c.Bytes(&m.Key)
-	codec.Uint(c, &m.FullGroup)
+	codec.Uint(c, &m.RefusingGroup)
+	codec.Uint(c, &m.RefusalCause)
 	codec.Uint(c, &m.FullNode)
 	c.Bool(&m.IsFenced)
 	codec.Optional(c, &m.Version, (*kv.Version).Code)

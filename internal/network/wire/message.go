@@ -96,6 +96,7 @@ const (
 	KindLagReport
 	KindOutageReport
 	KindSilenceReport
+	KindWriteGateReport
 	KindVerification
 )
 

@@ -175,7 +175,19 @@ func (m *DiskMonitor) observeDiskSpace(checkpointer *Checkpointer, space diskSpa
 	} else if m.spacePressure.ShouldSuspendAppends() {
 		needsFlush = true
 	}
-	if needsFlush && !m.isCheckpointing {
+	if needsFlush {
+		m.requestCheckpoint(checkpointer)
+	} else if m.spacePressure.IsDiskFull() {
+		m.loop.PostToHosts(func(host *replica.Host) {
+			if host.HasReleasedStoredLocks() {
+				m.loop.Post(func() { m.requestCheckpoint(checkpointer) })
+			}
+		})
+	}
+}
+
+func (m *DiskMonitor) requestCheckpoint(checkpointer *Checkpointer) {
+	if !m.isCheckpointing {
 		m.isCheckpointing = true
 		checkpointer.RequestCheckpoint(0, func() { m.isCheckpointing = false })
 	}

@@ -174,6 +174,8 @@ func (r *Replica) getCheckpoint() checkpoint {
 // writeCheckpoint adds the checkpoint to the loop's session, before any later row.
 func (r *Replica) writeCheckpoint() {
 	r.supersedeCheckpoint()
-	r.host.session.PutMetadata(makeCheckpointKey(r.group), r.host.encode(new(r.getCheckpoint())))
+	encoded := r.host.encode(new(r.getCheckpoint()))
+	r.host.session.PutMetadata(makeCheckpointKey(r.group), encoded)
+	r.recordStoredLocks(len(encoded))
 	r.needsCheckpoint = r.log.GetLastIndex() > r.appliedIndex // Only the shared log has those entries.
 }

@@ -67,6 +67,7 @@ func (h *Host) continueCheckpoint() {
 		pending := &pendingCheckpoint{checkpoint: r.getCheckpoint(), replica: r}
 		pending.state, pending.capture = nil, r.state.CaptureState()
 		r.pendingCheckpoint, r.needsCheckpoint = pending, false
+		r.recordStoredLocks(pending.capture.CountCopiedBytes())
 		captured, byteCount = append(captured, pending), byteCount+pending.capture.CountCopiedBytes()
 		if unapplied := r.log.GetEntriesAfter(r.appliedIndex); len(unapplied) > 0 {
 			r.appendRecord(unapplied)

@@ -55,6 +55,8 @@ type Host struct {
 	logPool   memorylog.Pool
 	// excessLogBytes is the sum of leadership.excessLogBytes.
 	excessLogBytes int
+	// gatedGroups includes the groups whose leaders have a write gate that is not open.
+	gatedGroups map[kv.GroupID]bool
 	// outgoing is the Raft message that is being sent.
 	outgoing      wire.Raft
 	proposedEntry [1]wire.RaftEntry
@@ -121,7 +123,7 @@ func NewHost(config Config) *Host {
 	context, session := config.Services.Context, config.Store.NewSession()
 	return &Host{
 		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics, context.PieceBytes),
-		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{}, delayMeter: flowcontrol.DelayMeter{},
+		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{}, gatedGroups: map[kv.GroupID]bool{}, delayMeter: flowcontrol.DelayMeter{},
 	}
 }
 

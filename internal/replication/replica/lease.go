@@ -44,6 +44,7 @@ type leadership struct {
 	inheritedMatchedIndex uint64
 	// excessLogBytes is the size of the entries that were proposed since a voter began to block writes.
 	excessLogBytes int
+	writeGateState
 }
 
 type follower struct {
@@ -240,6 +241,7 @@ func (r *Replica) tickLeader() bool {
 	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0
 	isBusy = r.tickFreshReads() || isBusy
 	isBusy = r.tickVersion() || isBusy
+	isBusy = r.tickWriteGate() || isBusy
 	isBusy = (r.updateSuspensions() && r.commitIndex < r.log.GetLastIndex()) || isBusy
 	if r.leaseholder != nil && !r.leaseholder.IsIdle() {
 		r.leaseholder.Tick()
@@ -265,7 +267,7 @@ func (r *Replica) tickLeader() bool {
 		return true
 	}
 	isBusy = r.probeFollowers() || isBusy
-	if r.FindVoterThatBlocksWrites() == 0 {
+	if r.findVoterThatBlocksWrites() == 0 {
 		r.releaseExcessLogBytes()
 	}
 	isBusy = l.excessLogBytes > 0 || isBusy

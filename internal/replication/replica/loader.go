@@ -40,6 +40,7 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 		r.id, r.term, r.vote, r.logEpoch, r.commitIndex = stored.id, stored.term, stored.vote, stored.logEpoch, stored.appliedIndex
 		r.termBoundaries = stored.termBoundaries
 		r.restoreAppliedState(stored.appliedState)
+		r.recordStoredLocks(len(value))
 		r.restoreRetainedEntries(stored.retained)
 		r.setRowGaps(stored.rowGaps, stored.bases)
 		l.replicas, l.byGroup[group] = append(l.replicas, r), r

@@ -64,8 +64,8 @@ func (r *Replica) getMatchedIndexFor(receiver kv.ReplicaID) uint64 {
 	return index
 }
 
-// FindVoterThatBlocksWrites implements leaseholder.Replica.
-func (r *Replica) FindVoterThatBlocksWrites() kv.NodeID {
+// findVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.
+func (r *Replica) findVoterThatBlocksWrites() kv.NodeID {
 	full := r.replacement.fullReplica
 	if full == 0 || !r.membership.hasVote(full) {
 		return 0
@@ -80,12 +80,12 @@ func (r *Replica) FindVoterThatBlocksWrites() kv.NodeID {
 
 // IsLogExhausted implements leaseholder.Replica. It uses the other half of the budget.
 func (r *Replica) IsLogExhausted() bool {
-	return r.host.excessLogBytes > r.host.config.RetainedLogBytes/2 && r.FindVoterThatBlocksWrites() != 0
+	return r.host.excessLogBytes > r.host.config.RetainedLogBytes/2 && r.findVoterThatBlocksWrites() != 0
 }
 
 // countExcessLogBytes takes the size of a proposed entry, which counts if a voter blocks writes.
 func (r *Replica) countExcessLogBytes(byteCount int) {
-	if r.FindVoterThatBlocksWrites() != 0 {
+	if r.findVoterThatBlocksWrites() != 0 {
 		r.leadership.excessLogBytes += byteCount
 		r.host.excessLogBytes += byteCount
 	}

@@ -64,6 +64,8 @@ type Replica struct {
 	logEpoch      uint64
 	logPosition   raftlog.Position
 	unsyncedCount int
+	// storedLockCount is that of the latest checkpoint, or zero if that is below minStoredLockBytes.
+	storedLockCount int
 	// needsCheckpoint is set while the shared log has records that the store lacks.
 	needsCheckpoint   bool
 	pendingCheckpoint *pendingCheckpoint

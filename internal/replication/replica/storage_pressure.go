@@ -19,14 +19,14 @@ func (r *Replica) getStoragePressure(id kv.ReplicaID) wire.StoragePressure {
 	return r.context.Liveness.GetStoragePressure(id.Node())
 }
 
-// FindStoragePressure implements leaseholder.Replica.
-func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.NodeID) {
+// findStoragePressure returns the highest pressure among the voters that a commit needs, and its node.
+func (r *Replica) findStoragePressure() (highest wire.StoragePressure, node kv.NodeID) {
 	hasPressure := func(f *follower) bool { return r.getStoragePressure(f.id) != wire.PressureNone }
 	if r.getStoragePressure(r.id) == wire.PressureNone && !slices.ContainsFunc(r.leadership.followers, hasPressure) {
 		return wire.PressureNone, 0
 	}
 	r.updateSuspensions()
-	hasSpace := r.HasSpaceForPuts()
+	hasSpace := r.hasSpaceForPuts()
 	for _, id := range r.listAllVoters() {
 		pressure, takesEntries := r.getStoragePressure(id), id == r.id || !r.findFollower(id).isSuspended
 		if !takesEntries {
@@ -40,8 +40,8 @@ func (r *Replica) FindStoragePressure() (highest wire.StoragePressure, node kv.N
 	return highest, node
 }
 
-// FindLockLimit implements leaseholder.Replica.
-func (r *Replica) FindLockLimit() (maxBytes int, node kv.NodeID) {
+// findLockLimit returns the lowest limit of the group's locks among the full disks that get its entries, and its node.
+func (r *Replica) findLockLimit() (maxBytes int, node kv.NodeID) {
 	maxBytes = math.MaxInt
 	for _, id := range r.listAllVoters() {
 		limit, takesEntries := int(r.context.Liveness.GetMaxGroupLockBytes(id.Node())), id == r.id || !r.findFollower(id).isSuspended
@@ -54,8 +54,8 @@ func (r *Replica) FindLockLimit() (maxBytes int, node kv.NodeID) {
 
 func (r *Replica) isLiveReplica(id kv.ReplicaID) bool { return id == r.id || r.isReachablePeer(id) }
 
-// HasSpaceForPuts implements leaseholder.Replica.
-func (r *Replica) HasSpaceForPuts() bool {
+// hasSpaceForPuts reports whether a live majority has disks that are not full.
+func (r *Replica) hasSpaceForPuts() bool {
 	return r.hasMajorities(func(id kv.ReplicaID) bool { return r.isLiveReplica(id) && !r.getStoragePressure(id).IsDiskFull() })
 }
 
@@ -83,7 +83,7 @@ func (r *Replica) shouldSuspend(f *follower) bool {
 	}
 	// A group that refuses puts has little to send but deletes, which free the follower's disk too.
 	isFollowing := (f.matchIndex > 0 && !f.isSuspended) || !r.isFarBehind(max(f.matchIndex, f.commitIndex))
-	if pressure.IsDiskFull() && pressure < wire.PressureDiskDepleted && isFollowing && !r.HasSpaceForPuts() {
+	if pressure.IsDiskFull() && pressure < wire.PressureDiskDepleted && isFollowing && !r.hasSpaceForPuts() {
 		return false
 	}
 	return !r.membership.hasVote(f.id) || !r.hasStalledEntries() && r.hasQuorum(func(other *follower) bool {

@@ -26,7 +26,7 @@ type transactionBuffers struct {
 	handlePrepareResult, handleRecordOutcome router.Handler
 	handleAddResult                          router.Handler
 	handleWaiting, stageCommit               func()
-	markLogExhausted, releaseResponse        func()
+	releaseResponse                          func()
 
 	batchStep    step
 	steps        [1]*step
@@ -52,7 +52,7 @@ func (c *Coordinator) allocateTransaction() *transaction {
 	t := &b.transaction
 	if b.handleWaiting == nil {
 		b.handlePrepareResult, b.handleRecordOutcome, b.handleWaiting = t.handlePrepareResult, t.handleRecordOutcome, t.handleWaiting
-		b.handleAddResult, b.stageCommit, b.markLogExhausted = t.handleAddResult, t.stageCommit, t.markLogExhausted
+		b.handleAddResult, b.stageCommit = t.handleAddResult, t.stageCommit
 		b.releaseResponse = t.releaseResponse
 	}
 	*t = transaction{

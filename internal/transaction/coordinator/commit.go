@@ -58,7 +58,7 @@ type prepareCall struct {
 // pipelineWrites sends the writes at keyIndexes without waiting for them. It aborts and
 // returns false if one is for a group without a majority, or if they exceed a limit.
 func (t *transaction) pipelineWrites(keyIndexes []int) bool {
-	if !t.checkWriteAvailability(keyIndexes) || !t.checkDiskSpace(keyIndexes) || !t.checkLogSpace(keyIndexes) {
+	if !t.checkWriteAvailability(keyIndexes) || !t.checkWriteGates(keyIndexes) {
 		return false
 	}
 	return t.pipelinePrepares(t.buildPrepares(keyIndexes, nil, false))
@@ -102,7 +102,7 @@ func (t *transaction) commitReadOnly() {
 		t.abort(newUnavailableError(t.router, t.recordGroup))
 		return
 	}
-	if !t.checkOutcomeSpace() || !t.checkRecordLogSpace() {
+	if !t.checkGate(t.recordGroup, wire.ClassOutcome) {
 		return
 	}
 	timestamp := t.getReadTimestamp()
@@ -120,25 +120,20 @@ func (t *transaction) listUnsentKeys() {
 	}
 }
 
-// checkCommitSpace aborts and returns false if a group lacks the space for t.written or for the outcome.
-func (t *transaction) checkCommitSpace() bool {
-	return t.checkDiskSpace(t.written) && t.checkOutcomeSpace() && t.checkLogSpace(t.written) && t.checkRecordLogSpace()
-}
-
 func (t *transaction) stageCommit() {
 	if t.isCommitLate(t.getMinCommitTimeout()) {
 		t.abortLateCommit()
 		return
 	}
 	t.refreshRoutes()
-	if !t.checkCommitAvailability(t.buffers.stageCommit) || !t.checkCommitSpace() {
+	if !t.checkCommitAvailability(t.buffers.stageCommit) || !t.checkCommitGates() {
 		return
 	}
 	if t.router.HasBacklog() && len(t.lockedGroups) == 0 {
 		t.waitForRoute(t.recordGroup, t.buffers.stageCommit)
 		return
 	}
-	t.isTwoRound = t.isTwoRound || t.dependsOnRefusingGroup()
+	t.isTwoRound = t.isTwoRound || t.dependsOnUnknownGate()
 	spans := t.readSpans
 	if t.unsentSpans != nil {
 		spans = t.unsentSpans
@@ -183,10 +178,8 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.resumeRejection()
 	case result.Status == wire.PrepareConflict || result.Status == wire.PrepareConditionFailed || result.Status == wire.PrepareQueueFull:
 		t.handleRejection(result)
-	case result.Status == wire.PrepareDiskFull:
-		t.abort(newDiskFullError(result.FullNode))
-	case result.Status == wire.PrepareLogFull:
-		t.abortForFullLog(result.FullGroup, result.FullNode)
+	case result.Status == wire.PrepareRefused:
+		t.abortForRefusal(result)
 	case result.Status == wire.PrepareOverloaded:
 		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
 			"transaction %v writes to a group whose lock budget is used by other unfinished transactions; retry, or run fewer large transactions at a time", t.meta.ID))

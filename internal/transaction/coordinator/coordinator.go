@@ -48,12 +48,8 @@ type Coordinator struct {
 	usedIDs, abortedIDs kv.TransactionSet
 	idHorizon           hlc.Timestamp
 	rejectedSteps       map[string][]rejectedStep
-	fullLogs            map[kv.GroupID]fullLog
-	// logExhaustedUntil has the time until which each group is taken to accept no record.
-	logExhaustedUntil map[kv.GroupID]time.Duration
-	// refusingGroups have had a full or exhausted log, and have committed no write of this loop since.
-	refusingGroups map[kv.GroupID]bool
-	timers         []timer
+	writeGates          map[kv.GroupID]reportedGate
+	timers              []timer
 	// preciseTimers is ordered by dueAt.
 	preciseTimers []timer
 	readBudget
@@ -87,8 +83,7 @@ type timer struct {
 func New(context *eventloop.Context, callRouter *router.Router, resolver *recovery.Resolver, maxTransactionCount int, memoryBudget *budget.Budget) *Coordinator {
 	return &Coordinator{
 		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, memoryBudget: memoryBudget,
-		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{}, fullLogs: map[kv.GroupID]fullLog{},
-		logExhaustedUntil: map[kv.GroupID]time.Duration{}, refusingGroups: map[kv.GroupID]bool{},
+		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{}, writeGates: map[kv.GroupID]reportedGate{},
 	}
 }
 

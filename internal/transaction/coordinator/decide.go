@@ -67,7 +67,6 @@ func (t *transaction) sendDecide(decision command.Decision) {
 	}
 	t.decide.request = wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: decision, Record: t.record}, MayWait: mayWait}
 	t.decide.call = router.Call{Group: t.recordGroup, Request: &t.decide.request, Deadline: deadline, Handle: t.buffers.handleRecordOutcome, MayWait: mayWait}
-	t.decide.call.OnWaiting = t.buffers.markLogExhausted
 	t.router.Start(&t.decide.call)
 }
 
@@ -94,7 +93,7 @@ func (t *transaction) respondCommitted() {
 	t.finishStage(metrics.StageCommit)
 	t.beginStage(tracing.ClockWait)
 	t.reportCommit()
-	t.clearRefusingGroups()
+	t.forgetUnknownGates()
 	if t.isInteractive {
 		t.conflictLimit.openCount--
 		t.conflictLimit.commitCount++

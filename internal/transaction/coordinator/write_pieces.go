@@ -138,7 +138,7 @@ func (t *transaction) sendPiece() {
 // sendSpanPiece validates and locks the first spanCount of unsentSpans.
 func (t *transaction) sendSpanPiece(spanCount int) {
 	t.nextPieceAt = t.context.Now + longPieceInterval
-	if t.checkCommitSpace() && t.pipelinePrepares(t.buildPrepares(nil, t.unsentSpans[:spanCount], false)) {
+	if t.checkCommitGates() && t.pipelinePrepares(t.buildPrepares(nil, t.unsentSpans[:spanCount], false)) {
 		t.context.Metrics.Count(metrics.WritePieceSent)
 		t.unsentSpans = t.unsentSpans[spanCount:]
 		t.queueNextPiece()

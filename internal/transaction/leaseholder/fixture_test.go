@@ -37,9 +37,9 @@ type testGroup struct {
 	session     *mvcc.Session
 	leaseholder *leaseholder.Leaseholder
 
-	hasLease bool
-	pressure wire.StoragePressure
-	proposed []proposedEntry
+	hasLease  bool
+	admission leaseholder.Admission
+	proposed  []proposedEntry
 	// responses has all that each call has received, and pushes the other messages.
 	responses  map[wire.CallID][]wire.Message
 	pushes     []*wire.Push
@@ -97,18 +97,12 @@ func (g *testGroup) WithdrawAcknowledgement(lockTimestamp hlc.Timestamp) (wire.A
 	return wire.Acknowledgement{}, false
 }
 
-func (*testGroup) FindVoterThatBlocksWrites() kv.NodeID { return 0 }
-
 func (*testGroup) IsLogExhausted() bool { return false }
 
-func (*testGroup) HasSpaceForPuts() bool { return false }
-
-func (g *testGroup) FindLockLimit() (int, kv.NodeID) { return 4 << 10, 3 }
-
-func (g *testGroup) FindStoragePressure() (wire.StoragePressure, kv.NodeID) { return g.pressure, 3 }
-func (g *testGroup) ScheduleFlush()                                         {}
-func (g *testGroup) IsConfinedTo([]kv.NodeID) bool                          { return true }
-func (g *testGroup) AreFollowersHealthy() bool                              { return true }
+func (g *testGroup) UpdateAdmission() *leaseholder.Admission { return &g.admission }
+func (g *testGroup) ScheduleFlush()                          {}
+func (g *testGroup) IsConfinedTo([]kv.NodeID) bool           { return true }
+func (g *testGroup) AreFollowersHealthy() bool               { return true }
 
 // copyMessage returns the message as its receiver decodes it, and the bytes that it aliases.
 func copyMessage(message wire.Message) (copied wire.Message, encoded []byte) {

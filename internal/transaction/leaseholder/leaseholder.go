@@ -26,15 +26,9 @@ type Replica interface {
 	Propose(data []byte, acknowledgements []wire.Acknowledgement)
 	// WithdrawAcknowledgement removes and returns the proposed acknowledgement with lockTimestamp, unless any replica may send it already.
 	WithdrawAcknowledgement(lockTimestamp hlc.Timestamp) (acknowledgement wire.Acknowledgement, isWithdrawn bool)
-	// FindStoragePressure returns the highest pressure among the voters that a commit needs, and its node.
-	FindStoragePressure() (wire.StoragePressure, kv.NodeID)
-	// HasSpaceForPuts reports whether a live majority has disks that are not full.
-	HasSpaceForPuts() bool
-	// FindLockLimit returns the lowest limit of the group's locks among the full disks that get its entries, and its node.
-	FindLockLimit() (maxBytes int, node kv.NodeID)
-	// FindVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.
-	FindVoterThatBlocksWrites() kv.NodeID
-	// IsLogExhausted reports whether that voter blocks writes, and the entries since then have reached their limit.
+	// UpdateAdmission returns which commands the group can store now. The result is valid until the next call.
+	UpdateAdmission() *Admission
+	// IsLogExhausted reports whether a log-only replica can retain only the entries of admitted transactions.
 	IsLogExhausted() bool
 	// ScheduleFlush makes the replica call FlushPaced at the end of the batch of events.
 	ScheduleFlush()
@@ -110,8 +104,6 @@ type Leaseholder struct {
 	checkedPrepare *wire.Prepare
 	// hasTermEnded is set by Close. The replica may have a lease again, in a later term.
 	hasTermEnded bool
-	// criticalDiskDeadline is when Prepares stop waiting for a critical disk, or for a majority without a full one, or zero.
-	criticalDiskDeadline time.Duration
 }
 
 // New returns a Leaseholder whose lock table mirrors the applied state.

@@ -78,7 +78,7 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 		return
 	}
 	p := l.getOrCreateParticipant(&command.Transaction{ID: decide.ID, RecordKey: decide.RecordKey})
-	if decide.Record != nil && (l.isClosed(p, l.Context.Clock.Now()) || l.lacksSpaceForRecord(p, decide.Record)) {
+	if decide.Record != nil && (l.isClosed(p, l.Context.Clock.Now()) || l.refusesRecord(p, decide.Record)) {
 		// The record may not be created. An abort leaves an existing commit as it is.
 		decide = &wire.Decide{Decide: command.Decide{ID: decide.ID, RecordKey: decide.RecordKey, Decision: command.MakeAbort()}}
 	}

@@ -59,11 +59,7 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		l.finishRequest(r, p.makeClosedResult())
 		return
 	}
-	if node := l.replica.FindVoterThatBlocksWrites(); node != 0 && (len(prepare.Writes) > 0 || l.replica.IsLogExhausted()) {
-		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareLogFull, FullGroup: l.group, FullNode: node})
-		return
-	}
-	if l.applyStoragePressure(r, prepare) {
+	if !l.passWriteGate(r, prepare) {
 		return
 	}
 	// Only now: Moved tells the coordinator that this group has not resolved the Prepare.

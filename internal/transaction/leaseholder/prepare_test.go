@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
 )
 
 // requireFencedStatus requires a rejection that waits for the entry with its fence.
@@ -171,19 +172,21 @@ func TestLaterPrepareOfAKeyWinsInEitherOrder(t *testing.T) {
 	}
 }
 
+var fullDiskAdmission = leaseholder.Admission{Gate: wire.WriteGate{Refused: wire.ClassPut, Node: 3}, MaxLockBytes: 4 << 10, LockLimitNode: 3}
+
 func TestFullDiskRejectsPutsAndAddsButNotDeletions(t *testing.T) {
 	g := startGroup(t)
 	g.commitWrites(makePut("alice", "1"))
-	g.pressure = wire.PressureDiskFull
-	g.requireStatus(g.sendRequest(g.makePrepare(makePut("alice", "2"))), wire.PrepareDiskFull)
-	g.requireStatus(g.sendRequest(g.makePrepare(makeAdd("alice", 1))), wire.PrepareDiskFull)
+	g.admission = fullDiskAdmission
+	g.requireStatus(g.sendRequest(g.makePrepare(makePut("alice", "2"))), wire.PrepareRefused)
+	g.requireStatus(g.sendRequest(g.makePrepare(makeAdd("alice", 1))), wire.PrepareRefused)
 	g.commitWrites(kv.Write{Key: []byte("alice"), Effect: kv.EffectDelete})
 	g.requireValue("alice", "")
 }
 
 func TestFullDiskLimitsTheLocksOfAllTransactions(t *testing.T) {
 	g := startGroup(t)
-	g.pressure = wire.PressureDiskFull
+	g.admission = fullDiskAdmission
 	makeDelete := func(letter string) *wire.Prepare {
 		prepare := g.makePrepare(kv.Write{Key: []byte(letter), Effect: kv.EffectDelete})
 		prepare.Writes[0].Key = bytes.Repeat([]byte(letter), 1500-prepare.CountBytes())

@@ -23,7 +23,7 @@ func (l *Leaseholder) proposeSumPiece() {
 	if !l.state.HasSumBacklog() || slices.ContainsFunc(l.proposed, func(p *proposal) bool { return p.isSumPiece }) {
 		return
 	}
-	if pressure, _ := l.replica.FindStoragePressure(); pressure == wire.PressureBacklog || !l.replica.HasLease(l.Context.Clock.Peek()) {
+	if l.replica.UpdateAdmission().HasBacklog || !l.replica.HasLease(l.Context.Clock.Peek()) {
 		return
 	}
 	l.Flush()

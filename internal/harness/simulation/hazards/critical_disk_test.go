@@ -76,6 +76,7 @@ func TestCriticalDisksPostponeDeletesAndThenRefuseThem(t *testing.T) {
 func TestScarceDisksAcceptOnlyDeletes(t *testing.T) {
 	s := startScript(t)
 	leader, first, second := s.getInitialMembers(bob)
+	s.holdMessages(messages{class: matchKinds(wire.KindWriteGateReport), to: s.coordinator})
 	s.reportPressure(wire.PressureDiskScarce, leader, first, second)
 	condition := &parakvv1.Operation{Type: parakvv1.OperationType_OPERATION_TYPE_CHECK_EXISTS, Key: []byte(bob)}
 	s.submitBatch(leader, condition).requireError(reasonDiskFull)
@@ -84,6 +85,34 @@ func TestScarceDisksAcceptOnlyDeletes(t *testing.T) {
 	uninformed.requireError(reasonUnavailable)
 	uninformed.queryOutcome().requireOutcome(outcomeAborted)
 	s.submitBatch(leader, condition, makeDelete("bob/old")).requireCommit()
+}
+
+func TestEveryCoordinatorRepeatsAGateOnlyWhileItsLeaderReportsIt(t *testing.T) {
+	for name, endRefusal := range map[string]func(s *script, leader *simulation.Host, endPressure func()){
+		"the disks get space": func(s *script, _ *simulation.Host, endPressure func()) {
+			endPressure()
+			s.runFor(100 * time.Millisecond)
+		},
+		"the leader fails": func(s *script, leader *simulation.Host, _ func()) {
+			crashHosts(leader)
+			s.runFor(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			leader, first, second := s.getInitialMembers(bob)
+			endPressure := s.reportPressure(wire.PressureDiskFull, leader, first, second)
+			s.runFor(stepTimeout)
+			sent := s.recordMessages(messages{class: prepares})
+			s.submitBatch(s.coordinator, makeTransfer(10)...).requireError(reasonDiskFull)
+			requireEqual(s, "prepare_count", sent.countMessages(), 0)
+			s.commitBatch(makeAdd(alice, 1))
+
+			endRefusal(s, leader, endPressure)
+			s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+			s.requireBalances(91, 110)
+		})
+	}
 }
 
 func TestOneDepletedFollowerRefusesNoDelete(t *testing.T) {

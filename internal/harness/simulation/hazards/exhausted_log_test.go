@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -17,12 +16,18 @@ func (s *script) exhaustLog() (committed *transaction) {
 		attempt := s.createTransaction(s.rival, bob, time.Second).submitCommit()
 		if attempt.awaitResponse().GetError() != nil {
 			attempt.requireError(reasonUnavailable)
+			s.runFor(time.Second) // The last commit deletes its record.
 			return committed
 		}
 		committed = attempt
 	}
 	s.Fatal("commit_count=100 commits without writes succeeded, expected a refusal")
 	return nil
+}
+
+// holdWriteGateReports lets requests reach a leader whose gate refuses them.
+func (s *script) holdWriteGateReports() *capture {
+	return s.holdMessages(messages{class: matchKinds(wire.KindWriteGateReport)})
 }
 
 func TestExhaustedLogEndsTransactionsWithoutEntries(t *testing.T) {
@@ -67,6 +72,7 @@ func TestExhaustedLogEndsTransactionsWithoutEntries(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScriptWith(t, smallRetainedLog)
+			s.holdWriteGateReports()
 			_, logOnlyHost, _ := s.fillLogOnlyReplica()
 			committed := s.exhaustLog()
 			lastIndex := s.inspectReplica(bob, logOnlyHost).LastIndex
@@ -83,6 +89,7 @@ func TestExhaustedLogReportsNoAbortBeforeTheDeadline(t *testing.T) {
 	for _, recordKey := range []string{alice, bob} {
 		t.Run(recordKey, func(t *testing.T) {
 			s := startScriptWith(t, smallRetainedLog)
+			s.holdWriteGateReports()
 			_, _, absent := s.fillLogOnlyReplica()
 			s.exhaustLog()
 			write := s.holdMessages(messages{class: prepares, key: bob})
@@ -100,11 +107,10 @@ func TestExhaustedLogReportsNoAbortBeforeTheDeadline(t *testing.T) {
 	}
 }
 
-func TestCommitsFailAtOnceWhileOneWaitsForAnExhaustedLog(t *testing.T) {
+func TestCommitsToAnExhaustedLogFailAtOnce(t *testing.T) {
 	s := startScriptWith(t, smallRetainedLog)
 	s.fillLogOnlyReplica()
 	s.exhaustLog()
-	s.createTransaction(s.coordinator, bob, stepTimeout).submitCommit().requirePending()
 	for range 4 {
 		commit := s.beginTransaction(s.coordinator, bob).submitCommit()
 		commit.requireError(reasonUnavailable)
@@ -144,12 +150,37 @@ func (s *script) checkRefusedTransfer() error {
 }
 
 func TestTransfersToAnExhaustedLogLockNoHealthyKey(t *testing.T) {
+	for name, isCutOffFromLeader := range map[string]bool{"direct": false, "through a follower": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWith(t, smallRetainedLog)
+			leader, logOnlyHost, absent := s.fillLogOnlyReplica()
+			if isCutOffFromLeader {
+				s.partitionHost(leader, s.coordinator)
+			}
+			s.exhaustLog()
+			lastIndex := s.inspectReplica(bob, logOnlyHost).LastIndex
+			for range 4 {
+				s.requireSuccess(s.checkRefusedTransfer())
+				s.runFor(6 * time.Second)
+			}
+			requireEqual(s, "last_index", s.inspectReplica(bob, logOnlyHost).LastIndex, lastIndex)
+
+			absent.Restart()
+			s.awaitNewNodeID(logOnlyHost)
+			s.runFor(stepTimeout)
+			s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+			s.requireBalances(90, 120)
+		})
+	}
+}
+
+func TestCommitsTakeTwoRoundsUntilAGateIsKnownToBeOpen(t *testing.T) {
 	s := startScriptWith(t, smallRetainedLog)
 	_, logOnlyHost, absent := s.fillLogOnlyReplica()
 	s.exhaustLog()
-	testcheck.ExpectFailure(t, "The first transfer to an exhausted log locks its healthy keys", s.checkRefusedTransfer())
+	s.holdWriteGateReports()
 	for range 3 {
-		s.runFor(6 * time.Second) // The coordinator then no longer repeats the refusal by itself.
+		s.runFor(6 * time.Second) // The latest report has then expired.
 		s.requireSuccess(s.checkRefusedTransfer())
 	}
 

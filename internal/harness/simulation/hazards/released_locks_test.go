@@ -23,9 +23,5 @@ func TestFullDiskFreesTheLocksOfARolledBackTransaction(t *testing.T) {
 	large.submitRollback().awaitSuccess()
 	s.awaitLockCount(bob, 0)
 	s.runFor(stepTimeout) // The idle log reaches this small CheckpointLogBytes after 20 s.
-	var violation error
-	if tableBytes := host.CountTableBytes(); tableBytes > lockedBytes/2 {
-		violation = fmt.Errorf("table_bytes=%d after the rollback, expected at most half of locked_bytes=%d", tableBytes, lockedBytes)
-	}
-	testcheck.ExpectFailure(t, "Rolled-back locks can keep a disk full", violation)
+	requireBelow(s, "table_bytes", host.CountTableBytes(), lockedBytes/2)
 }
