@@ -1,6 +1,6 @@
 # Transfers to an exhausted log locked keys of healthy groups
 
-**Partly fixed.** Found by a model that wrote none of the code, testing [the limit on a log-only replica's entries](full-log-only-replica-keeps-growing.md), which caused it.
+**Partly fixed here, and closed by [the write gate](write-gate.md).** Found by a model that wrote none of the code, testing [the limit on a log-only replica's entries](full-log-only-replica-keeps-growing.md), which caused it.
 
 **Symptom.** One refused batch and its retries blocked reads of a key in a healthy group for 25 of 28 s.
 

@@ -1,0 +1,39 @@
+# Two zones' reports of silence declare a failure
+
+## Problem
+
+A [refused dial](refused-dial-ends-a-promise.md) ends a promise early, but Linux frees a process's memory before it closes its sockets: 90 ms plus 55 ms per GB. A node of 16 to 32 GB
+therefore failed over after 400 ms, like one that is paused or has lost power. Its clients waited as long, and then paid for the backlog too: 872 ms for a paused zone at 50,000/s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Memory in huge pages | Shortens the exit, but leaves the fixed 90 ms, and depends on the host's settings |
+| Two threads that each own a connection in a private file table. Only one thread frees the memory, so the other closes at once | Not built. It needs a connection per peer and client, and a thread on which Go's runtime has no descriptors |
+| A thread without files that exits last, so that all sockets close first | Not built. No documented call orders the exits, and the data directory's lock would end before the log's last write |
+| A shorter promise | One follower's stall would step the clock, and a busy machine would hold elections all the time |
+| **Reports of silence from both other zones** | Chosen. It also covers pauses, partitions and power losses, and runs in the simulation |
+
+The declaration has the effect of a refused dial. `spec/lease` already lets a follower withdraw its promise at any moment, so the model needed no change.
+
+## The rule
+
+A peer reports a node that has sent no frame for 100 ms after a heartbeat, or for three times the greatest delay of a reply in the last 5 to 10 s. A cluster with frequent stalls thus falls back to 400 ms.
+Time before the observer's own stall does not count, and a node that still hears the peer ignores the reports.
+
+My first version counted from the last frame. That is 25 ms faster under load, but in an idle cluster the last frame can be 50 ms old, so a stall of 56 ms was a failure.
+
+The reports go to all nodes, because routers and the leaseholders with the node's locks would each spend their own 250 ms. Frames pass the result on to clients, which would spend 400.
+
+## Cost
+
+A pause of 100 to 400 ms used to move nothing. It now costs an election, the node's open transactions, and a step of cluster time, within the same limit of 2 s as refused dials.
+`TestLagWithoutAnOutlierMovesNoLease` had such a pause. It now has one of 99 ms, and the old one without reports. Three other tests of the timeouts behind the reports also hold them.
+
+A leader can now resume deposed within its lease without any proxy. `TestResumedLeaderServesNoReadAndNoFailedCondition` showed its reply with a failed condition. That is no wrong answer, because a
+coordinator confirms such a reply with a fresh read, as for a [frozen leader](frozen-leaseholder-serves-stale-reads.md).
+
+## Gain
+
+The slowest transfer in virtual time, at 1,000/s on 15 nodes, after a leaseholder's or a zone's power loss: about 120 ms, against 416 to 424.
