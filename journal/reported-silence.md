@@ -34,6 +34,9 @@ A pause of 100 to 400 ms used to move nothing. It now costs an election, the nod
 A leader can now resume deposed within its lease without any proxy. `TestResumedLeaderServesNoReadAndNoFailedCondition` showed its reply with a failed condition. That is no wrong answer, because a
 coordinator confirms such a reply with a fresh read, as for a [frozen leader](frozen-leaseholder-serves-stale-reads.md).
 
+During a move, a fourth replica can still hear a leader that two zones have reported. The campaign then started 300 ms too early, and its backoff had grown by the time that leader resigned.
+`TestGroupElectsALeaderWhenItsOutgoingVoterHasTheLongestLog` exceeded its 1 s with 5 of 20 seeds, against none of 30 before. After a declared failure, the backoff now starts 400 ms later.
+
 ## Gain
 
 The slowest transfer in virtual time, at 1,000/s on 15 nodes, after a leaseholder's or a zone's power loss: about 120 ms, against 416 to 424.

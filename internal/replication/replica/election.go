@@ -55,6 +55,9 @@ type election struct {
 	support support
 	campaignTimer
 	preVoteInterval time.Duration
+	// backoffStartsAt is when preVoteInterval starts to double. A voter that still hears a
+	// leader that was declared failed ignores pre-votes for about as long as a promise lasts.
+	backoffStartsAt time.Duration
 	// voteExtension is the additional wait for the election of a term above extendedTerm. It
 	// doubles with each election that has not finished, because a sync may outlast voteTimeout.
 	voteExtension time.Duration
@@ -165,6 +168,9 @@ func (r *Replica) tickElection() bool {
 	if r.campaignAt == 0 {
 		// The response to a pre-vote follows the sync of earlier entries.
 		r.campaignTimer = campaignTimer{now + r.getRankDelay(), float64(r.getRank())}
+		if r.context.Liveness.HasFailed(r.support.leader.Node()) {
+			r.backoffStartsAt = now + maxPreVoteInterval
+		}
 	}
 	if request := r.deferredPreVote; request != nil {
 		r.deferredPreVote = nil
@@ -185,6 +191,9 @@ func (r *Replica) tickElection() bool {
 		}
 	}
 	r.preVoteInterval = min(max(2*r.preVoteInterval, minPreVoteInterval), maxPreVoteInterval)
+	if now < r.backoffStartsAt {
+		r.preVoteInterval = minPreVoteInterval
+	}
 	r.scheduleCampaign(r.preVoteInterval, 0)
 	r.context.Metrics.Count(metrics.ElectionStarted)
 	_ = r.replayAndGetRaft().Campaign() // It never fails for a local message.
