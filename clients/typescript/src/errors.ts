@@ -71,12 +71,14 @@ export class TransportError extends UnavailableError {
   }
 }
 
-/** Converts the status of a failed call. The code alone decides whether the failure is definite. */
+/** Converts the status of a failed call. For a commit, the code alone decides whether the failure is definite. */
 export function convertError(error: ServiceError): RequestError {
   const reason = reasonByDefiniteCode.get(error.code);
-  if (reason === undefined) return new TransportError(error.message);
+  // A node denies a change feed with this code and a detail. A proxy's HTTP 403 has no detail.
+  if (reason === undefined && error.code !== status.PERMISSION_DENIED) return new TransportError(error.message);
   const [trailer] = error.metadata.get("grpc-status-details-bin");
   const packed = trailer instanceof Buffer ? StatusDetails.decode(trailer).details.find((any) => any.typeUrl.endsWith("/parakv.v1.Error")) : undefined;
+  if (reason === undefined && !packed) return new TransportError(error.message);
   const detail = packed ? ErrorDetail.decode(packed.value) : ErrorDetail.create({ reason, message: error.details });
   const errorClass = classByReason.get(detail.reason) ?? RequestError;
   return new errorClass(detail);

@@ -89,11 +89,19 @@ _CLASS_BY_REASON = {
 
 
 def convert_status(code_name: str, message: str, status_details: bytes = b"") -> RequestError:
-    """Convert the status of a failed call. The code alone decides whether the failure is definite."""
-    if code_name not in _REASON_BY_DEFINITE_CODE:
-        return TransportError(api.Error(reason=api.ERROR_REASON_UNAVAILABLE, message=f"{code_name}: {message}"))
-    detail = api.Error(reason=_REASON_BY_DEFINITE_CODE[code_name], message=message)
+    """Convert the status of a failed call. For a commit, the code alone decides whether the failure is definite."""
+    reason = _REASON_BY_DEFINITE_CODE.get(code_name)
+    # A node denies a change feed with this code and a detail. A proxy's HTTP 403 has no detail.
+    detail = _find_detail(status_details) if reason is not None or code_name == "PERMISSION_DENIED" else None
+    if detail is None:
+        if reason is None:
+            return TransportError(api.Error(reason=api.ERROR_REASON_UNAVAILABLE, message=f"{code_name}: {message}"))
+        detail = api.Error(reason=reason, message=message)
+    return _CLASS_BY_REASON.get(detail.reason, RequestError)(detail)
+
+
+def _find_detail(status_details: bytes) -> api.Error | None:
     for packed in StatusDetails.FromString(status_details).details:
         if packed.type_url.endswith("/parakv.v1.Error"):
-            detail = api.Error.FromString(packed.value)
-    return _CLASS_BY_REASON.get(detail.reason, RequestError)(detail)
+            return api.Error.FromString(packed.value)
+    return None
