@@ -1,11 +1,10 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { credentials } from "@grpc/grpc-js";
 import { type ChangeEvent, type ChangeOptions, readChanges } from "./change_feed";
-import { AmbiguousCommitError, isRetryable, RequestError, TransportError } from "./errors";
+import { AmbiguousCommitError, isRetryable, RequestError, TransportError, UnavailableError } from "./errors";
 import {
   CommitBatchRequest,
   type CommitResponse,
-  CreateTransactionIdRequest,
   GetRequest,
   KeyValueService,
   OpenSnapshotRequest,
@@ -64,9 +63,7 @@ export class Client {
   async commitBatch(operations: Operation[]): Promise<CommitResult> {
     if (operations.length === 0) throw new RangeError("operations must not be empty");
     return this.retryCall(async (node, deadline, options) => {
-      const timeoutMicroseconds = BigInt(Math.ceil(Math.max(deadline - Date.now(), 1) * 1000));
-      const idRequest = CreateTransactionIdRequest.create({ recordKey: operations[0].key, timeoutMicroseconds });
-      const { transactionId } = await node.callUnary(KeyValueService.createTransactionId, idRequest, deadline);
+      const transactionId = await node.transactionIds.createId(operations[0].key, deadline);
       const response = node.callUnary(KeyValueService.commitBatch, CommitBatchRequest.create({ transactionId, operations, options }), deadline);
       return this.resolveCommit(transactionId, operations, response);
     });
@@ -159,10 +156,12 @@ export class Client {
     const deadline = Date.now() + this.timeoutMilliseconds;
     let priority = 0n;
     for (let attemptCount = 1; ; attemptCount++) {
+      const node = this.pool.selectNode();
       try {
-        return await runAttempt(this.pool.selectNode(), deadline, TransactionOptions.create({ priority, afterTimestamp: this.highestCommitTimestamp }));
+        return await runAttempt(node, deadline, TransactionOptions.create({ priority, afterTimestamp: this.highestCommitTimestamp }));
       } catch (error) {
         if (error instanceof CallbackError) throw error.cause;
+        if (error instanceof UnavailableError) node.transactionIds.discardIdentity();
         const backoffMilliseconds = Math.random() * Math.min(2 ** attemptCount, maxBackoffMilliseconds);
         if (!(error instanceof RequestError) || !isRetryable(error) || Date.now() + backoffMilliseconds >= deadline) throw error;
         priority = error.detail.priority || priority;

@@ -4,6 +4,7 @@ import { checkMessageSize, convertError, maxMessageBytes } from "./errors";
 import { ChangeFeedClient } from "./generated/parakv/v1/change_feed";
 import { KeyValueClient } from "./generated/parakv/v1/key_value";
 import { HealthRequest, HealthResponse, ServingStatus } from "./generated/parakv/v1/standard_messages";
+import { TransactionIdSource } from "./transaction_id";
 
 const probeIntervalMilliseconds = 100;
 const probeTimeoutMilliseconds = 750;
@@ -25,6 +26,7 @@ const checkHealth: UnaryMethod<HealthRequest, HealthResponse> = {
 export class NodeConnection {
   readonly keyValue: KeyValueClient;
   readonly changeFeed: ChangeFeedClient;
+  readonly transactionIds = new TransactionIdSource(this);
   /** False while the node is unresponsive, draining, or isolated from the other zones. */
   isServing = false;
   private readonly calls = new Set<ClientUnaryCall>();

@@ -78,8 +78,9 @@ func checkConditions(e environment) {
 func checkInvalidRequests(e environment) {
 	run := e.connectDirectly()
 	e.checkEqual("an empty key", run(makeGet("")).Error, callError{Kind: "invalid_argument"})
+	e.checkEqual("an empty first key", run(makeBatch(makePut("", ""))).Error, callError{Kind: "invalid_argument"})
 	e.checkEqual("an old timestamp", run(request{Call: "changes", Timestamp: 1 << 12}).Error, callError{Kind: "history_expired"})
-	longKeyError := run(makeBatch(makePut(e.prefix, ""), makePut(binary(strings.Repeat("k", 4097)), ""))).Error
+	longKeyError := run(makeBatch(makePut(binary(strings.Repeat("k", 4097)), ""))).Error
 	e.checkEqual("a long key", longKeyError, callError{Kind: "limit_exceeded", LimitName: "max_key_bytes"})
 	// A node refuses a message above 32 MiB with an indefinite status, which a client must not retry.
 	for _, call := range []string{"batch", "transaction"} {

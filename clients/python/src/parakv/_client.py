@@ -13,7 +13,14 @@ from typing import Generic, Self, TypeVar
 from google.protobuf.message import Message
 
 from parakv._change_feed import ChangeEvent, read_changes
-from parakv._errors import RETRYABLE_ERRORS, AmbiguousCommitError, ClientClosedError, RequestError, TransportError
+from parakv._errors import (
+    RETRYABLE_ERRORS,
+    AmbiguousCommitError,
+    ClientClosedError,
+    RequestError,
+    TransportError,
+    UnavailableError,
+)
 from parakv._node_pool import NodeConnection, NodePool, Response
 from parakv._requests import Bytes, encode_keys, encode_span, scan_pages
 from parakv._transaction import Transaction, TransactionStream
@@ -88,16 +95,10 @@ class Client:
             raise ValueError("operations must not be empty")
 
         def run_attempt(node: NodeConnection, deadline: float, options: api.TransactionOptions) -> CommitResult:
-            timeout_microseconds = max(int((deadline - time.monotonic()) * 1e6), 1)
-            id_request = api.CreateTransactionIdRequest(
-                record_key=batch[0].key, timeout_microseconds=timeout_microseconds
-            )
-            created = node.call_unary(
-                _SERVICE_PATH + "CreateTransactionId", id_request, api.CreateTransactionIdResponse, deadline
-            )
-            request = api.CommitBatchRequest(transaction_id=created.transaction_id, operations=batch, options=options)
+            transaction_id = node.transaction_ids.create_id(batch[0].key, deadline)
+            request = api.CommitBatchRequest(transaction_id=transaction_id, operations=batch, options=options)
             return self._resolve_commit(
-                created.transaction_id,
+                transaction_id,
                 batch,
                 lambda: node.call_unary(_SERVICE_PATH + "CommitBatch", request, api.CommitResponse, deadline),
             )
@@ -216,9 +217,12 @@ class Client:
         max_backoff_seconds = 0.001
         while True:
             options = api.TransactionOptions(priority=priority, after_timestamp=self._highest_commit_timestamp)
+            node = self._pool.select_node()
             try:
-                return run_attempt(self._pool.select_node(), deadline, options)
+                return run_attempt(node, deadline, options)
             except RETRYABLE_ERRORS as error:
+                if isinstance(error, UnavailableError):
+                    node.transaction_ids.discard_identity()
                 max_backoff_seconds = min(2 * max_backoff_seconds, _MAX_BACKOFF_SECONDS)
                 backoff_seconds = random.uniform(0, max_backoff_seconds)
                 if time.monotonic() + backoff_seconds >= deadline:

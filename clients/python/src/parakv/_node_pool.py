@@ -12,6 +12,7 @@ import grpc
 from google.protobuf.message import Message
 
 from parakv._errors import ClientClosedError, LimitExceededError, RequestError, convert_status
+from parakv._transaction_id import TransactionIdSource
 from parakv.v1 import key_value_pb2 as api
 from parakv.v1.standard_messages_pb2 import SERVING_STATUS_SERVING, HealthRequest, HealthResponse
 
@@ -47,6 +48,7 @@ class NodeConnection:
         self._is_closed = False
         # False while the node is unresponsive, draining, or isolated from the other zones.
         self.is_serving = False
+        self.transaction_ids = TransactionIdSource(self._get_cluster)
 
     def call_unary(self, path: str, request: Message, response_class: type[Response], deadline: float) -> Response:
         # A blocking call could not be canceled, so this uses a future.
@@ -72,6 +74,11 @@ class NodeConnection:
             self._is_closed = True
         self.cancel_calls()
         self._channel.close()
+
+    def _get_cluster(self, deadline: float) -> api.GetClusterResponse:
+        return self.call_unary(
+            "/parakv.v1.KeyValue/GetCluster", api.GetClusterRequest(), api.GetClusterResponse, deadline
+        )
 
     @contextmanager
     def _open_call(self, method: Any, request: bytes | Iterator[bytes], deadline: float | None) -> Iterator[Any]:

@@ -1,0 +1,38 @@
+"""Transaction IDs that the client builds, which saves a call per batch. docs/api.md has their layout."""
+
+import os
+import struct
+import time
+import zlib
+from collections.abc import Callable
+
+from parakv.v1.key_value_pb2 import GetClusterResponse
+
+_IDENTITY_LIFETIME_SECONDS = 1
+_MAX_RECORD_KEY_BYTES = 4096
+
+
+class TransactionIdSource:
+    """Builds IDs from a recent result of get_cluster(deadline)."""
+
+    def __init__(self, get_cluster: Callable[[float], GetClusterResponse]) -> None:
+        self._get_cluster = get_cluster
+        # The response and the time of its receipt. Threads replace the tuple whole, so it needs no lock.
+        self._identity: tuple[GetClusterResponse, float] | None = None
+
+    def create_id(self, key: bytes, deadline: float) -> bytes:
+        identity = self._identity
+        if identity is None or time.monotonic() - identity[1] > _IDENTITY_LIFETIME_SECONDS:
+            identity = (self._get_cluster(deadline), time.monotonic())
+            self._identity = identity
+        cluster, receive_time = identity
+        deadline_microseconds = (cluster.cluster_time >> 12) + int((deadline - receive_time) * 1e6)
+        deadline_timestamp = deadline_microseconds << 12 | cluster.node_id
+        header = struct.pack(">BQQ8sI", 1, cluster.cluster_id, deadline_timestamp, os.urandom(8), cluster.incarnation)
+        # The node reports a longer key as the operation's error.
+        body = header + key[:_MAX_RECORD_KEY_BYTES]
+        return body + struct.pack(">I", zlib.crc32(body))
+
+    def discard_identity(self) -> None:
+        """Make the next ID use a new GetCluster response, because the node may have restarted."""
+        self._identity = None

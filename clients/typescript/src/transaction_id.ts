@@ -1,0 +1,48 @@
+import { randomFillSync } from "node:crypto";
+import { crc32 } from "node:zlib";
+import { type GetClusterResponse, KeyValueService } from "./generated/parakv/v1/key_value";
+import type { NodeConnection } from "./node_pool";
+
+const identityLifetimeMilliseconds = 1000;
+const maxRecordKeyBytes = 4096;
+const headerBytes = 29;
+
+interface Identity {
+  cluster: GetClusterResponse;
+  receiveTime: number;
+}
+
+/** Builds transaction IDs from a recent GetCluster response, which saves a call per batch. docs/api.md has their layout. */
+export class TransactionIdSource {
+  private identity?: Identity;
+
+  constructor(private readonly node: NodeConnection) {}
+
+  async createId(key: Buffer, deadline: number): Promise<Buffer> {
+    let { identity } = this;
+    if (!identity || performance.now() - identity.receiveTime > identityLifetimeMilliseconds) {
+      const cluster = await this.node.callUnary(KeyValueService.getCluster, {}, deadline);
+      identity = { cluster, receiveTime: performance.now() };
+      this.identity = identity;
+    }
+    const { clusterId, clusterTime, nodeId, incarnation } = identity.cluster;
+    const offsetMilliseconds = performance.now() - identity.receiveTime + (deadline - Date.now());
+    const deadlineMicroseconds = (clusterTime >> 12n) + BigInt(Math.floor(offsetMilliseconds * 1000));
+    // The node reports a longer key as the operation's error.
+    const recordKey = key.subarray(0, maxRecordKeyBytes);
+    const id = Buffer.alloc(headerBytes + recordKey.length + 4);
+    id.writeUInt8(1, 0);
+    id.writeBigUInt64BE(clusterId, 1);
+    id.writeBigUInt64BE((deadlineMicroseconds << 12n) | BigInt(nodeId), 9);
+    randomFillSync(id, 17, 8);
+    id.writeUInt32BE(incarnation, 25);
+    recordKey.copy(id, headerBytes);
+    id.writeUInt32BE(crc32(id.subarray(0, -4)), id.length - 4);
+    return id;
+  }
+
+  /** Makes the next ID use a new GetCluster response, because the node may have restarted. */
+  discardIdentity(): void {
+    this.identity = undefined;
+  }
+}
