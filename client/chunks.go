@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -14,54 +15,27 @@ import (
 // upload is the large requests of a connection. They leave in chunks, one request after
 // another, and all other calls overtake them. The connection's mutex guards it.
 type upload struct {
-	// calls also has the later steps of their transactions, and stepCounts counts the steps of each.
-	calls      []*call
-	stepCounts map[string]int
+	// calls also has the later steps of their transactions.
+	calls []*call
 	// started is the call whose first sentBytes have left. It is sent with its last chunk, and can be dropped until then.
 	started   *call
 	sentBytes int
 	window    chunking.Window
 }
 
-// moveToUpload reports whether call leaves in chunks. It requires mutex.
-func (c *connection) moveToUpload(call *call) bool {
-	if !c.acceptsChunks || (call.countLargeBytes() == 0 && c.upload.stepCounts[string(call.transactionID)] == 0) {
+// moveToUpload reports whether next leaves in chunks. It requires mutex.
+func (c *connection) moveToUpload(next *call) bool {
+	isEarlierStep := func(other *call) bool { return bytes.Equal(other.transactionID, next.transactionID) }
+	if !c.acceptsChunks || (next.countLargeBytes() == 0 && (!next.isStep || !slices.ContainsFunc(c.upload.calls, isEarlierStep))) {
 		return false
 	}
-	c.upload.calls = append(c.upload.calls, call)
-	if call.isStep {
-		c.upload.stepCounts[string(call.transactionID)]++
-	}
+	c.upload.calls = append(c.upload.calls, next)
 	c.wakeSender()
 	return true
 }
 
-// removeCalls lets isRemoved complete a call, whose owner may then reuse it at once.
-func (u *upload) removeCalls(isRemoved func(*call) bool) {
-	u.calls = slices.DeleteFunc(u.calls, func(call *call) bool {
-		transactionID := string(call.transactionID)
-		if !isRemoved(call) {
-			return false
-		}
-		u.forgetCall(call, transactionID)
-		return true
-	})
-}
-
 func (u *upload) removeFirstCall() {
-	u.forgetCall(u.calls[0], string(u.calls[0].transactionID))
-	u.calls[0], u.calls = nil, u.calls[1:]
-}
-
-func (u *upload) forgetCall(call *call, transactionID string) {
-	if u.stepCounts[transactionID] > 1 {
-		u.stepCounts[transactionID]--
-	} else {
-		delete(u.stepCounts, transactionID)
-	}
-	if call == u.started {
-		u.started, u.sentBytes = nil, 0
-	}
+	u.calls[0], u.calls, u.started, u.sentBytes = nil, u.calls[1:], nil, 0
 }
 
 // takeChunk returns the frame of the next chunk, or nil.

@@ -11,7 +11,7 @@ import (
 
 func newChunkingConnection() *connection {
 	c := newManualConnection()
-	c.acceptsChunks, c.upload.stepCounts = true, map[string]int{}
+	c.acceptsChunks = true
 	return c
 }
 

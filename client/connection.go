@@ -301,15 +301,9 @@ func (c *connection) failCalls(failure error) {
 	c.queue, c.upload.calls, c.sent = nil, nil, nil
 }
 
-// failSmallCalls lets reads and batches fail over while the connection waits for a large request.
+// failSmallCalls lets reads, batches and transactions fail over while a silent node may still be working on a large request that is not theirs. A
+// dropped step leaves a gap in the step numbers, so its transaction cannot commit. Rollbacks stay queued, and release the locks if the node resumes.
 func (c *connection) failSmallCalls() {
-	failure := fmt.Errorf("no response from address=%s behind a large request", c.node.address)
-	c.failMatchingCalls(failure, func(call *call) bool { return !call.isStep && call.countLargeBytes() == 0 })
-}
-
-// failSmallSteps fails the transactions that have no large step outstanding themselves. A dropped step leaves a gap in the
-// step numbers, so its transaction cannot commit. Rollbacks stay queued, and release the locks if the node resumes.
-func (c *connection) failSmallSteps() {
 	hasLargeStep := map[string]bool{}
 	c.mutex.Lock()
 	for _, call := range slices.AppendSeq(c.listUnsentCalls(), maps.Values(c.sent)) {
@@ -320,7 +314,7 @@ func (c *connection) failSmallSteps() {
 	c.mutex.Unlock()
 	failure := fmt.Errorf("no response from address=%s behind a large request", c.node.address)
 	c.failMatchingCalls(failure, func(call *call) bool {
-		return call.isStep && !call.isRollback && call.countLargeBytes() == 0 && !hasLargeStep[string(call.transactionID)]
+		return call.countLargeBytes() == 0 && !call.isRollback && (!call.isStep || !hasLargeStep[string(call.transactionID)])
 	})
 }
 
@@ -346,5 +340,8 @@ func (c *connection) failMatchingCalls(failure error, matches func(*call) bool) 
 	notSent, missingResponse := wrapUnavailable(failure), &missingResponseError{failure}
 	maps.DeleteFunc(c.sent, func(_ uint64, call *call) bool { return failIfMatching(call, callSent, missingResponse) })
 	c.queue = slices.DeleteFunc(c.queue, func(call *call) bool { return failIfMatching(call, callDropped, notSent) })
-	c.upload.removeCalls(func(call *call) bool { return failIfMatching(call, callDropped, notSent) })
+	c.upload.calls = slices.DeleteFunc(c.upload.calls, func(call *call) bool { return failIfMatching(call, callDropped, notSent) })
+	if !slices.Contains(c.upload.calls, c.upload.started) {
+		c.upload.started, c.upload.sentBytes = nil, 0
+	}
 }

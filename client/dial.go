@@ -29,7 +29,6 @@ const lateHandshakeFactor = 4
 func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (*connection, error) {
 	config := p.config
 	c := &connection{node: node, restoreID: config.RestoreID, senderWakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
-	c.upload.stepCounts = map[string]int{}
 	c.resolver, c.dialOverride, c.addressIndex = config.resolver, config.dialOverride, node.nextAddressIndex.Add(1)-1
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error

@@ -47,7 +47,7 @@ func TestFailureOfSmallStepsKeepsRollbacksAndUploadingTransactions(t *testing.T)
 		testcheck.RequireNoError(t, err)
 		calls = append(calls, call)
 	}
-	c.failSmallSteps()
+	c.failSmallCalls()
 	requireEqual(t, "state of the small step", calls[0].state, callDropped)
 	requireEqual(t, "request count", len(takeRequests(t, c)), len(calls)-1)
 }

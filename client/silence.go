@@ -141,7 +141,6 @@ func (c *connection) monitorSilence(pool *pool) error {
 			// c is suspected, so pickFast returns a connection to another address or the replacement of c.
 			if sample.largeSentBytes > 0 && pool.pickFast(pool.routes.Load(), nil) != nil {
 				c.failSmallCalls()
-				c.failSmallSteps()
 			}
 		case resultSendPing:
 			c.requestPing()

@@ -64,10 +64,10 @@ func (s *Scheduler) GetNextRunTime() time.Duration {
 // Charge extends the pause of class for work that took cost, or that it causes elsewhere.
 func (s *Scheduler) Charge(class Class, now, cost time.Duration) {
 	factor := time.Duration(s.GetPauseFactor(now))
-	switch class {
-	case Foreground:
+	if class == Foreground {
 		return
-	case Maintenance:
+	}
+	if class == Maintenance {
 		factor /= maintenanceShareFactor
 	}
 	s.dueAt[class] = max(s.dueAt[class], now-burstCost*factor) + cost*factor
