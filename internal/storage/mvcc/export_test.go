@@ -138,7 +138,7 @@ func TestImportRejectsMalformedChunks(t *testing.T) {
 }
 
 // FuzzImport requires that a rejected chunk adds nothing, and that the store
-// holds only the rows of an accepted one, and the deletions of its key lists.
+// holds only the rows of an accepted one, and the deletions of its key lists. After the end of a stream it holds all of them.
 func FuzzImport(f *testing.F) {
 	f.Add(encodeChunk(validOutcomeRow, validVersionRow))
 	f.Add(encodeChunk(validVersionRow, largeVersionRow))
@@ -148,23 +148,56 @@ func FuzzImport(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		store, _ := openTestSession(t, vfs.NewMem())
-		if _, err := importChunks(store, makeWholeRequest(0), ImportTarget{}, chunk); err != nil {
+		end, err := importChunks(store, makeWholeRequest(0), ImportTarget{}, chunk)
+		if err != nil {
 			requireEqual(t, "rows", readStoredRows(t, store), map[string]string{})
 			return
 		}
 		requireNoError(t, store.Flush())
-		isSent, hasKeyList := map[[2]string]bool{}, false
-		requireNoError(t, visitItems(chunk, func(item *chunkItem) error {
-			hasKeyList = hasKeyList || item.kind == itemKeyList
-			isSent[[2]string{string(item.key), string(item.value)}] = true
-			return nil
-		}))
-		for key, value := range readStoredRows(t, store) {
-			if !isSent[[2]string{key, value}] && (!hasKeyList || value != "") {
+		stored, sent := readStoredRows(t, store), listSectionRows(t, chunk)
+		for key, value := range stored {
+			if !slices.Contains(sent.valuesByKey[key], value) && (!sent.hasKeyList || value != "") {
 				t.Fatalf("key=%x has value=%x, which the chunk lacks", key, value)
 			}
 		}
+		for key := range sent.valuesByKey {
+			if _, isStored := stored[key]; !isStored && end != nil {
+				t.Fatalf("key=%x of a complete stream is not stored", key)
+			}
+		}
 	})
+}
+
+type sectionRows struct {
+	valuesByKey map[string][]string
+	hasKeyList  bool
+}
+
+// listSectionRows returns the rows of a valid chunk that are within the keys of their sections.
+func listSectionRows(t *testing.T, chunk []byte) sectionRows {
+	result := sectionRows{valuesByKey: map[string][]string{}}
+	var keys rowcodec.Bounds
+	requireNoError(t, visitItems(chunk, func(item *chunkItem) (err error) {
+		var block sstwriter.StoredBlock
+		switch item.kind {
+		case itemSection:
+			keys = item.section.keys.Intersect(rowcodec.AllRows)
+		case itemKeyList:
+			result.hasKeyList = true
+		case itemRow:
+			block.Rows = []sstwriter.BlockRow{{Key: item.key, Value: item.value}}
+		case itemBlock:
+			keys, err = keys.Intersect(rowcodec.AllVersions), block.DecodeBlock(item.value)
+		default:
+		}
+		for _, row := range block.Rows {
+			if keys.Contains(row.Key) {
+				result.valuesByKey[string(row.Key)] = append(result.valuesByKey[string(row.Key)], string(row.Value))
+			}
+		}
+		return err
+	}))
+	return result
 }
 
 // readStoredRows returns all versions, outcomes and changes, also those below the horizons.
