@@ -64,3 +64,9 @@ func listThreads() []int {
 	}
 	return threads
 }
+
+// yieldCore returns at once if no other thread waits for the core.
+func yieldCore() {
+	// The call is not raw, because a garbage collection would then wait for the thread.
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+}

@@ -21,3 +21,5 @@ func listThreads() []int { return nil }
 func countDiskInterrupts() []uint64 { return nil }
 
 func readQueueTime(int) time.Duration { return 0 }
+
+func yieldCore() {}

@@ -6,11 +6,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/pointread"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
+
+// rowsPerYieldCheck makes the cost of reading the clock negligible.
+const rowsPerYieldCheck = 32
 
 // stagedTable is a synced table that Pebble has yet to ingest.
 type stagedTable struct {
@@ -25,6 +29,7 @@ type tableWriter struct {
 	file      vfs.File
 	writer    *sstwriter.Writer
 	keyBuffer []byte
+	yielder   affinity.Yielder
 	// rowBytes is the size of the keys and values of the rowCount rows so far.
 	rowBytes, rowCount int
 	// garbage and timestamps are stored by finishTable.
@@ -74,6 +79,9 @@ func (w *tableWriter) convertKey(key []byte) []byte {
 func (w *tableWriter) putRow(key, value []byte) error {
 	w.rowBytes += len(key) + len(value)
 	w.rowCount++
+	if w.rowCount%rowsPerYieldCheck == 0 {
+		w.yielder.YieldIfDue()
+	}
 	if rowcodec.Keyspace(key[0]) == rowcodec.KeyspaceVersion {
 		w.timestamps.AddTimestamp(rowcodec.GetVersionTimestamp(key))
 	}

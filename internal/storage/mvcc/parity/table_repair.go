@@ -171,6 +171,7 @@ func writePatches(fs vfs.FS, path string, patches []sectorPatch) error {
 func WriteFile(fs vfs.FS, path string) error {
 	var parity *tableParity
 	err := tablefs.ReadTable(fs, path, func(table vfs.File, tableBytes int64) (err error) {
+		table = &yieldingFile{File: table}
 		if parity, err = computeParity(table, tableBytes); err != nil {
 			return err
 		}

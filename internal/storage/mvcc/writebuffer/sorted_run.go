@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sort"
 
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
@@ -128,8 +129,12 @@ func (a *arena) mergeRuns(runs []sortedRun, output, scratch []sortEntry) sortedR
 
 // mergeTwoRuns keeps the later of two entries with equal keys.
 func (a *arena) mergeTwoRuns(earlier, later sortedRun, output []sortEntry) sortedRun {
+	var yielder affinity.Yielder
 	count := 0
 	for len(earlier) > 0 && len(later) > 0 {
+		if count > 0 {
+			yielder.YieldIfDue()
+		}
 		earlierCount, laterCount, outputCount := a.mergeHeads(earlier[:min(len(earlier), entriesPerMergeStep)], later[:min(len(later), entriesPerMergeStep)], output[count:])
 		earlier, later, count = earlier[earlierCount:], later[laterCount:], count+outputCount
 	}
