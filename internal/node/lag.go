@@ -85,6 +85,7 @@ func (c *controlLoop) sampleLagIfDue() {
 	}
 	c.startLogProbe()
 	c.sampleSyncDuration()
+	c.node.config.Store.SetBackgroundShare(c.node.diskCongestion.UpdateShare(now))
 	readStall, leaderStall := c.measureStalls()
 	hasChanged := c.node.liveness.ObserveLag(now, max(lag, readStall, leaderStall), c.node.getBusyLag())
 	sampler.isStalled.Store(c.node.IsSlow() && (readStall+leaderStall > 0 || sampler.isStalled.Load()))

@@ -14,6 +14,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/admission"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
+	"github.com/lemonfield-pay/parakv/internal/storage/congestion"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
@@ -40,6 +41,7 @@ type Node struct {
 	shardMerger
 
 	syncStartedAt              time.Duration
+	diskCongestion             congestion.Controller
 	logDelayMeter              admission.LogDelayMeter
 	logDelay, lastSyncDuration atomic.Int64
 	durablePosition            atomic.Uint64
@@ -119,6 +121,7 @@ func (n *Node) FinishLogSync(writeErr error) error {
 		duration := now - n.syncStartedAt
 		n.config.Metrics.Observe(metrics.StageLogSync, duration)
 		n.lastSyncDuration.Store(int64(duration))
+		n.diskCongestion.ObserveSync(duration)
 		if previous != 0 {
 			n.logDelayMeter.ObserveWrite(n.syncStartedAt+duration, duration, int(uint64(position)-previous))
 			n.logDelay.Store(int64(n.logDelayMeter.GetDelay()))

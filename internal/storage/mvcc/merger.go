@@ -142,8 +142,9 @@ func (s *Store) waitForMergeRead(pacer *bytePacer, lock *ingestionLock, byteCoun
 	if s.options.MergesSynchronously || s.isSpaceUrgent.Load() || lock.isFlushWaiting() {
 		return
 	}
-	_, totalRate := s.listMergeRates(s.getLayout())
-	if wait := pacer.reserveBytes(byteCount, max(totalRate, minMergeBytesPerSecond)); wait > 0 {
+	layout := s.getLayout()
+	_, totalRate := s.listMergeRates(layout)
+	if wait := pacer.reserveBytes(byteCount, max(totalRate*s.getMergeShare(layout), minMergeBytesPerSecond)); wait > 0 {
 		select {
 		case <-time.After(wait):
 		case <-lock.flushArrived:

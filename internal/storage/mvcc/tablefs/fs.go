@@ -2,6 +2,7 @@ package tablefs
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -42,6 +43,14 @@ func New(fs vfs.FS, latch *Latch, defersRemovals bool, maxChecksumBytes int) *FS
 
 // SetSpaceUrgent selects whether the blocks of removed tables are freed at once.
 func (fs *FS) SetSpaceUrgent(isUrgent bool) { fs.removals.isSpaceUrgent.Store(isUrgent) }
+
+// SetBackgroundShare slows the freeing of removed tables to share of its rate, from 0 to 1.
+func (fs *FS) SetBackgroundShare(share float64) {
+	fs.removals.shareReduction.Store(math.Float64bits(1 - share))
+}
+
+// GetBackgroundShare returns the latest argument of SetBackgroundShare, or 1.
+func (fs *FS) GetBackgroundShare() float64 { return fs.removals.getShare() }
 
 // Close frees the blocks of all removed tables. It follows the closing of Pebble.
 func (fs *FS) Close() { fs.removals.close() }

@@ -1,6 +1,7 @@
 package tablefs
 
 import (
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -17,6 +18,10 @@ const (
 	// and at least at minTruncationBytesPerSecond.
 	truncationDuration          = 4 * time.Second
 	minTruncationBytesPerSecond = 16 << 20
+	// minTruncationShare bounds how far a congested disk slows them.
+	minTruncationShare = 1.0 / 16
+	// truncationPollInterval bounds how long a truncation overlooks a higher rate.
+	truncationPollInterval = 50 * time.Millisecond
 )
 
 // gradualRemovalFS unlinks a table at once, and then frees its blocks in small steps. A file
@@ -26,8 +31,10 @@ type gradualRemovalFS struct {
 	vfs.FS
 	// isSpaceUrgent makes each removal free its blocks at once.
 	isSpaceUrgent atomic.Bool
-	unlinkedBytes atomic.Int64
-	worker        sync.WaitGroup
+	// shareReduction has the bits of 1 minus the background share.
+	shareReduction atomic.Uint64
+	unlinkedBytes  atomic.Int64
+	worker         sync.WaitGroup
 
 	// mutex guards the fields below. The worker runs while queue is not empty, and owns its first table.
 	mutex         sync.Mutex
@@ -86,8 +93,7 @@ func (fs *gradualRemovalFS) freeQueuedTables() {
 // freeTable leaves the blocks that it does not truncate to the last close of the file.
 func (fs *gradualRemovalFS) freeTable(table unlinkedTable) {
 	for table.sizeBytes > 0 && !fs.isSpaceUrgent.Load() {
-		bytesPerSecond := max(float64(fs.unlinkedBytes.Load())/truncationDuration.Seconds(), minTruncationBytesPerSecond)
-		time.Sleep(time.Duration(truncationStepBytes / bytesPerSecond * float64(time.Second)))
+		fs.waitForTruncation()
 		stepBytes := min(truncationStepBytes, table.sizeBytes)
 		if !isLastReference(table.file) || table.file.Truncate(table.sizeBytes-stepBytes) != nil {
 			break
@@ -97,6 +103,22 @@ func (fs *gradualRemovalFS) freeTable(table unlinkedTable) {
 	}
 	table.file.Close()
 	fs.unlinkedBytes.Add(-table.sizeBytes)
+}
+
+func (fs *gradualRemovalFS) getShare() float64 {
+	return 1 - math.Float64frombits(fs.shareReduction.Load())
+}
+
+func (fs *gradualRemovalFS) waitForTruncation() {
+	for start := time.Now(); !fs.isSpaceUrgent.Load(); {
+		bytesPerSecond := max(float64(fs.unlinkedBytes.Load())/truncationDuration.Seconds(), minTruncationBytesPerSecond)
+		bytesPerSecond *= max(fs.getShare(), minTruncationShare)
+		remaining := time.Duration(truncationStepBytes/bytesPerSecond*float64(time.Second)) - time.Since(start)
+		if remaining <= 0 {
+			return
+		}
+		time.Sleep(min(remaining, truncationPollInterval))
+	}
 }
 
 // close frees all unlinked tables at once. It follows the last Remove.

@@ -1,0 +1,79 @@
+package congestion
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minExcessDelay is the least that syncs of a congested disk take beyond the usual. They also take twice the usual.
+	minExcessDelay = time.Millisecond
+	// The usual delay follows a lower one quickly, and a higher one only once that has outlasted a slow phase.
+	baselineFallTime = 5 * time.Second
+	baselineRiseTime = 2 * time.Minute
+	// recoveryTime is how long the share takes from 0 to 1.
+	recoveryTime = 4 * time.Second
+	// Background work that is maxDeferral behind sustainedShare of its rate gets at least that
+	// share. So a disk that stays slow deepens the store by no more than a constant.
+	sustainedShare = 0.75
+	maxDeferral    = 30 * time.Second
+	// maxInterval keeps a pause of the process from counting as a long observation.
+	maxInterval = time.Second
+)
+
+// Controller computes the share of background work. Its zero value is ready for use.
+type Controller struct {
+	// These sums cover the syncs since the last UpdateShare, in microseconds.
+	durationSum, squaredDurationSum atomic.Int64
+
+	updatedAt time.Duration
+	// baselineMicroseconds is the usual delay, or zero before the first sync.
+	baselineMicroseconds float64
+	// reduction is 1 minus the share.
+	reduction       float64
+	deferralSeconds float64
+}
+
+// ObserveSync takes the duration of a finished sync of the log.
+func (c *Controller) ObserveSync(duration time.Duration) {
+	microseconds := min(duration, maxInterval).Microseconds()
+	c.squaredDurationSum.Add(microseconds * microseconds)
+	c.durationSum.Add(microseconds)
+}
+
+// UpdateShare returns a share from 0 to 1, given a monotonic time. It expects about 20 calls per second.
+func (c *Controller) UpdateShare(now time.Duration) float64 {
+	seconds := min(now-c.updatedAt, maxInterval).Seconds()
+	c.updatedAt = now
+	if c.detectCongestion(seconds) {
+		c.reduction = (1 + c.reduction) / 2
+	} else {
+		c.reduction = max(c.reduction-seconds/recoveryTime.Seconds(), 0)
+	}
+	share := 1 - c.reduction
+	if c.deferralSeconds >= maxDeferral.Seconds() {
+		share = max(share, sustainedShare)
+	}
+	c.deferralSeconds = max(c.deferralSeconds+(sustainedShare-share)*seconds, 0)
+	return share
+}
+
+// detectCongestion consumes the syncs of the last intervalSeconds.
+func (c *Controller) detectCongestion(intervalSeconds float64) bool {
+	durationSum, squaredDurationSum := c.durationSum.Swap(0), c.squaredDurationSum.Swap(0)
+	if durationSum == 0 || squaredDurationSum == 0 {
+		return false
+	}
+	// Each sync counts by its duration, as it does for the commits that arrive during it.
+	delay := float64(squaredDurationSum) / float64(durationSum)
+	switch {
+	case c.baselineMicroseconds == 0:
+		c.baselineMicroseconds = delay
+	case delay < c.baselineMicroseconds:
+		c.baselineMicroseconds = max(c.baselineMicroseconds*math.Exp2(-intervalSeconds/baselineFallTime.Seconds()), delay)
+	default:
+		c.baselineMicroseconds = min(c.baselineMicroseconds*math.Exp2(intervalSeconds/baselineRiseTime.Seconds()), delay)
+	}
+	return delay-c.baselineMicroseconds > max(c.baselineMicroseconds, float64(minExcessDelay.Microseconds()))
+}

@@ -1,0 +1,11 @@
+// Package congestion decides how much of their normal rate the store's merges and removals
+// may use, from the durations of the log's syncs on the same disk.
+//
+// A disk whose throughput is limited, by its provider or by its own housekeeping, delays every
+// commit once the node writes more than that. Merges are the only large writer that can wait. So the
+// Controller halves their share whenever syncs take far longer than usual, and restores it slowly.
+//
+// The postponed work is bounded: see maxDeferral. journal/long-run-tail.md has the measurements.
+//
+// Any goroutine may call ObserveSync. One goroutine at a time may call UpdateShare. The package reads no clock.
+package congestion
