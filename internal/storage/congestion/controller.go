@@ -8,7 +8,9 @@ import (
 
 const (
 	// minExcessDelay is the least that syncs of a congested disk take beyond the usual. They also take twice the usual.
-	minExcessDelay = time.Millisecond
+	minExcessDelay = 600 * time.Microsecond
+	// minSlowIntervalCount consecutive intervals tell a saturated disk from a pause of a thread.
+	minSlowIntervalCount = 3
 	// The usual delay follows a lower one quickly, and a higher one only once that has outlasted a slow phase.
 	baselineFallTime = 5 * time.Second
 	baselineRiseTime = 2 * time.Minute
@@ -24,12 +26,13 @@ const (
 
 // Controller computes the share of background work. Its zero value is ready for use.
 type Controller struct {
-	// These sums cover the syncs since the last UpdateShare, in microseconds.
-	durationSum, squaredDurationSum atomic.Int64
+	// These fields cover the syncs since the last UpdateShare.
+	syncCount, totalMicroseconds atomic.Int64
 
 	updatedAt time.Duration
 	// baselineMicroseconds is the usual delay, or zero before the first sync.
 	baselineMicroseconds float64
+	slowIntervalCount    int
 	// reduction is 1 minus the share.
 	reduction       float64
 	deferralSeconds float64
@@ -37,16 +40,20 @@ type Controller struct {
 
 // ObserveSync takes the duration of a finished sync of the log.
 func (c *Controller) ObserveSync(duration time.Duration) {
-	microseconds := min(duration, maxInterval).Microseconds()
-	c.squaredDurationSum.Add(microseconds * microseconds)
-	c.durationSum.Add(microseconds)
+	c.totalMicroseconds.Add(duration.Microseconds())
+	c.syncCount.Add(1)
 }
 
 // UpdateShare returns a share from 0 to 1, given a monotonic time. It expects about 20 calls per second.
 func (c *Controller) UpdateShare(now time.Duration) float64 {
 	seconds := min(now-c.updatedAt, maxInterval).Seconds()
 	c.updatedAt = now
-	if c.detectCongestion(seconds) {
+	if c.detectSlowSyncs(seconds) {
+		c.slowIntervalCount++
+	} else {
+		c.slowIntervalCount = 0
+	}
+	if c.slowIntervalCount >= minSlowIntervalCount {
 		c.reduction = (1 + c.reduction) / 2
 	} else {
 		c.reduction = max(c.reduction-seconds/recoveryTime.Seconds(), 0)
@@ -59,14 +66,13 @@ func (c *Controller) UpdateShare(now time.Duration) float64 {
 	return share
 }
 
-// detectCongestion consumes the syncs of the last intervalSeconds.
-func (c *Controller) detectCongestion(intervalSeconds float64) bool {
-	durationSum, squaredDurationSum := c.durationSum.Swap(0), c.squaredDurationSum.Swap(0)
-	if durationSum == 0 || squaredDurationSum == 0 {
+// detectSlowSyncs consumes the syncs of the last intervalSeconds.
+func (c *Controller) detectSlowSyncs(intervalSeconds float64) bool {
+	syncCount, totalMicroseconds := c.syncCount.Swap(0), c.totalMicroseconds.Swap(0)
+	if syncCount == 0 || totalMicroseconds == 0 {
 		return false
 	}
-	// Each sync counts by its duration, as it does for the commits that arrive during it.
-	delay := float64(squaredDurationSum) / float64(durationSum)
+	delay := float64(totalMicroseconds) / float64(syncCount)
 	switch {
 	case c.baselineMicroseconds == 0:
 		c.baselineMicroseconds = delay

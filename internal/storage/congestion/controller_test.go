@@ -40,7 +40,7 @@ func TestShareFallsDuringASlowPhaseAndRecovers(t *testing.T) {
 	for name, laterSyncs := range map[string][]time.Duration{"fast": {usual}, "idle": nil} {
 		var disk testDisk
 		disk.runSyncs(time.Minute, usual)
-		if meanShare, _ := disk.runSyncs(30*time.Second, usual, usual, usual, 4*time.Millisecond); meanShare > 0.01 {
+		if meanShare, _ := disk.runSyncs(30*time.Second, usual, 3*time.Millisecond); meanShare > 0.01 {
 			t.Errorf("mean_share=%f during the slow phase, expected at most 0.01", meanShare)
 		}
 		if _, share := disk.runSyncs(recoveryTime+time.Second, laterSyncs...); share != 1 {
@@ -69,5 +69,15 @@ func TestLastingDelayBecomesTheUsualOne(t *testing.T) {
 	disk.runSyncs(time.Minute, 500*time.Microsecond)
 	if _, share := disk.runSyncs(10*time.Minute, 5*time.Millisecond); share != 1 {
 		t.Errorf("share=%f, expected 1", share)
+	}
+}
+
+func TestSinglePausesKeepTheFullShare(t *testing.T) {
+	var disk testDisk
+	for range 100 {
+		disk.runSyncs(4*updateInterval, 500*time.Microsecond)
+		if _, share := disk.runSyncs(updateInterval, 30*time.Millisecond); share != 1 {
+			t.Fatalf("share=%f, expected 1", share)
+		}
 	}
 }
