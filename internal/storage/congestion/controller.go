@@ -16,10 +16,10 @@ const (
 	baselineRiseTime = 2 * time.Minute
 	// recoveryTime is how long the share takes from 0 to 1.
 	recoveryTime = 4 * time.Second
-	// Background work that is maxDeferral behind sustainedShare of its rate gets at least that
-	// share. So a disk that stays slow deepens the store by no more than a constant.
-	sustainedShare = 0.75
-	maxDeferral    = 30 * time.Second
+	// Background work that is maxDeferral behind gets its full rate, however slow the disk is.
+	maxDeferral = 40 * time.Second
+	// catchUpFactor accelerates work that is behind, so that its mean share is 1.
+	catchUpFactor = 2
 	// maxInterval keeps a pause of the process from counting as a long observation.
 	maxInterval = time.Second
 )
@@ -33,7 +33,7 @@ type Controller struct {
 	// baselineMicroseconds is the usual delay, or zero before the first sync.
 	baselineMicroseconds float64
 	slowIntervalCount    int
-	// reduction is 1 minus the share.
+	// reduction is 0 on a fast disk, and approaches 1 on a congested one.
 	reduction       float64
 	deferralSeconds float64
 }
@@ -44,7 +44,7 @@ func (c *Controller) ObserveSync(duration time.Duration) {
 	c.syncCount.Add(1)
 }
 
-// UpdateShare returns a share from 0 to 1, given a monotonic time. It expects about 20 calls per second.
+// UpdateShare returns a share from 0 to catchUpFactor, given a monotonic time. It expects about 20 calls per second.
 func (c *Controller) UpdateShare(now time.Duration) float64 {
 	seconds := min(now-c.updatedAt, maxInterval).Seconds()
 	c.updatedAt = now
@@ -59,10 +59,13 @@ func (c *Controller) UpdateShare(now time.Duration) float64 {
 		c.reduction = max(c.reduction-seconds/recoveryTime.Seconds(), 0)
 	}
 	share := 1 - c.reduction
-	if c.deferralSeconds >= maxDeferral.Seconds() {
-		share = max(share, sustainedShare)
+	if c.deferralSeconds > 0 {
+		share *= catchUpFactor
 	}
-	c.deferralSeconds = max(c.deferralSeconds+(sustainedShare-share)*seconds, 0)
+	if c.deferralSeconds >= maxDeferral.Seconds() {
+		share = max(share, 1)
+	}
+	c.deferralSeconds = max(c.deferralSeconds+(1-share)*seconds, 0)
 	return share
 }
 

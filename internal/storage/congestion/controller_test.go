@@ -35,16 +35,16 @@ func TestSteadyDiskKeepsTheFullShare(t *testing.T) {
 	}
 }
 
-func TestShareFallsDuringASlowPhaseAndRecovers(t *testing.T) {
+func TestShareFallsDuringASlowPhaseAndIsMadeUp(t *testing.T) {
 	const usual = 500 * time.Microsecond
 	for name, laterSyncs := range map[string][]time.Duration{"fast": {usual}, "idle": nil} {
 		var disk testDisk
 		disk.runSyncs(time.Minute, usual)
-		if meanShare, _ := disk.runSyncs(30*time.Second, usual, 3*time.Millisecond); meanShare > 0.01 {
-			t.Errorf("mean_share=%f during the slow phase, expected at most 0.01", meanShare)
+		if meanShare, _ := disk.runSyncs(30*time.Second, usual, 3*time.Millisecond); meanShare > 0.02 {
+			t.Errorf("mean_share=%f during the slow phase, expected at most 0.02", meanShare)
 		}
-		if _, share := disk.runSyncs(recoveryTime+time.Second, laterSyncs...); share != 1 {
-			t.Errorf("share=%f on a disk that is %s again, expected 1", share, name)
+		if meanShare, lastShare := disk.runSyncs(time.Minute, laterSyncs...); meanShare < 1.48 || lastShare != 1 {
+			t.Errorf("mean_share=%f and last_share=%f on a disk that is %s again, expected 1.5 and 1", meanShare, lastShare, name)
 		}
 	}
 }
@@ -57,7 +57,7 @@ func TestDeferralIsBounded(t *testing.T) {
 	for round := range roundCount {
 		slowShare, _ := disk.runSyncs(slowDuration, 100*time.Millisecond)
 		fastShare, _ := disk.runSyncs(fastDuration, 200*time.Microsecond)
-		deferralSeconds += (sustainedShare-slowShare)*slowDuration.Seconds() + (sustainedShare-fastShare)*fastDuration.Seconds()
+		deferralSeconds += (1-slowShare)*slowDuration.Seconds() + (1-fastShare)*fastDuration.Seconds()
 		if deferralSeconds > (maxDeferral + updateInterval).Seconds() {
 			t.Fatalf("round=%d: deferral_seconds=%f, expected at most %s", round, deferralSeconds, maxDeferral)
 		}

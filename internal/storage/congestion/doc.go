@@ -5,7 +5,8 @@
 // commit once the node writes more than that. Merges are the only large writer that can wait. So the
 // Controller halves their share whenever syncs take far longer than usual, and restores it slowly.
 //
-// The postponed work is bounded: see maxDeferral. journal/long-run-tail.md has the measurements.
+// The postponed work is bounded, and is made up once the disk is fast again.
+// journal/long-run-tail.md has the measurements.
 //
 // Any goroutine may call ObserveSync. One goroutine at a time may call UpdateShare. The package reads no clock.
 package congestion

@@ -44,7 +44,7 @@ func New(fs vfs.FS, latch *Latch, defersRemovals bool, maxChecksumBytes int) *FS
 // SetSpaceUrgent selects whether the blocks of removed tables are freed at once.
 func (fs *FS) SetSpaceUrgent(isUrgent bool) { fs.removals.isSpaceUrgent.Store(isUrgent) }
 
-// SetBackgroundShare slows the freeing of removed tables to share of its rate, from 0 to 1.
+// SetBackgroundShare multiplies the rate at which removed tables are freed by share.
 func (fs *FS) SetBackgroundShare(share float64) {
 	fs.removals.shareReduction.Store(math.Float64bits(1 - share))
 }

@@ -19,7 +19,7 @@ const (
 	truncationDuration          = 4 * time.Second
 	minTruncationBytesPerSecond = 16 << 20
 	// minTruncationShare bounds how far a congested disk slows them.
-	minTruncationShare = 1.0 / 16
+	minTruncationShare = 1.0 / 256
 	// truncationPollInterval bounds how long a truncation overlooks a higher rate.
 	truncationPollInterval = 50 * time.Millisecond
 )

@@ -54,6 +54,19 @@ func TestRemovedTableIsTruncatedAtALimitedRate(t *testing.T) {
 	}
 }
 
+func TestTruncationFollowsTheBackgroundShare(t *testing.T) {
+	const share = 0.5
+	path, readSize := createRemovedTable(t)
+	fs, start := &gradualRemovalFS{FS: vfs.Default, maxQueueCount: 1}, time.Now()
+	(&FS{removals: fs}).SetBackgroundShare(share)
+	removeTable(t, fs, path)
+	fs.worker.Wait()
+	minDuration := time.Second * time.Duration(len(removedContent)) / (share * minTruncationBytesPerSecond)
+	if duration := time.Since(start); readSize() != 0 || duration < minDuration {
+		t.Fatalf("size_bytes=%d after duration=%v, expected 0 after at least %v", readSize(), duration, minDuration)
+	}
+}
+
 func TestRemovedTableWithAnotherReferenceKeepsItsContent(t *testing.T) {
 	// Each function adds a reference, and returns a function that reads through it.
 	for name, addReference := range map[string]func(t *testing.T, path string) func() ([]byte, error){
