@@ -94,7 +94,7 @@ func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetResto
 func (s *bulkService) RecordRestoreParts(ctx context.Context, request *parakvv1.RecordRestorePartsRequest) (*parakvv1.RecordRestorePartsResponse, error) {
 	response := &parakvv1.RecordRestorePartsResponse{}
 	err := s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
-		parts := directory.RestoreParts{Count: request.PartCount, FinishedMask: request.FinishedPartMask}
+		parts := directory.RestoreParts{Count: request.PartCount, FinishedMask: request.FinishedPartMask, Until: request.UntilTimestamp}
 		d.node.RecordRestoreParts(request.RestoreId, parts, func(recorded directory.RestoreParts, failure *parakvv1.Error) {
 			response.FinishedPartMask = recorded.FinishedMask
 			done(failure)

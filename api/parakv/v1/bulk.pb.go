@@ -516,8 +516,10 @@ type RecordRestorePartsRequest struct {
 	PartCount uint32 `protobuf:"varint,2,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// Bit i says that the rows of the part with index i are written and compared.
 	FinishedPartMask uint64 `protobuf:"fixed64,3,opt,name=finished_part_mask,json=finishedPartMask,proto3" json:"finished_part_mask,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The same in all calls of a restore: the timestamp of its --until, 2^64 - 1 for --follow, or zero for neither.
+	UntilTimestamp uint64 `protobuf:"fixed64,4,opt,name=until_timestamp,json=untilTimestamp,proto3" json:"until_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecordRestorePartsRequest) Reset() {
@@ -567,6 +569,13 @@ func (x *RecordRestorePartsRequest) GetPartCount() uint32 {
 func (x *RecordRestorePartsRequest) GetFinishedPartMask() uint64 {
 	if x != nil {
 		return x.FinishedPartMask
+	}
+	return 0
+}
+
+func (x *RecordRestorePartsRequest) GetUntilTimestamp() uint64 {
+	if x != nil {
+		return x.UntilTimestamp
 	}
 	return 0
 }
@@ -760,13 +769,14 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12(\n" +
 	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\x12<\n" +
 	"\x1aobserved_directory_version\x18\x05 \x01(\x04R\x18observedDirectoryVersion\"\x14\n" +
-	"\x12SetRestoreResponse\"\x87\x01\n" +
+	"\x12SetRestoreResponse\"\xb0\x01\n" +
 	"\x19RecordRestorePartsRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x02 \x01(\rR\tpartCount\x12,\n" +
-	"\x12finished_part_mask\x18\x03 \x01(\x06R\x10finishedPartMask\"J\n" +
+	"\x12finished_part_mask\x18\x03 \x01(\x06R\x10finishedPartMask\x12'\n" +
+	"\x0funtil_timestamp\x18\x04 \x01(\x06R\x0euntilTimestamp\"J\n" +
 	"\x1aRecordRestorePartsResponse\x12,\n" +
 	"\x12finished_part_mask\x18\x01 \x01(\x06R\x10finishedPartMask\"\xbb\x01\n" +
 	"\x15AdvanceRestoreRequest\x12\x1d\n" +

@@ -96,7 +96,8 @@ func (s *Source) closeCluster(ctx context.Context, cluster *bulk.Cluster) (targe
 			return 0, errors.New("a restore needs an empty cluster, and nothing was written")
 		case hasRows || (s.RowCount == 0 && s.OnRowsRestored == nil):
 			return targetOpen, nil
-		case s.part.isWhole():
+		case s.part.isWhole() && s.OnRowsRestored == nil:
+			// Otherwise another part or a second follower may already be writing.
 			target = targetEmpty
 		}
 	}
@@ -152,7 +153,7 @@ func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config b
 		return nil, err
 	}
 	defer cluster.Close()
-	// A command with another part count fails here, before its work.
+	// A command with another part count or Until fails here, before its work.
 	if _, err := s.recordPart(watched, cluster, false); err != nil {
 		return nil, err
 	}
@@ -193,7 +194,9 @@ func (s *Source) recordPart(ctx context.Context, cluster *bulk.Cluster, isFinish
 	if isFinished {
 		finishedMask = 1 << (s.part.Number - 1)
 	}
-	finishedMask, err = cluster.RecordRestoreParts(ctx, uint64(s.BackupID), s.part.Count, finishedMask)
+	finishedMask, err = cluster.RecordRestoreParts(ctx, &parakvv1.RecordRestorePartsRequest{
+		RestoreId: uint64(s.BackupID), PartCount: uint32(s.part.Count), FinishedPartMask: finishedMask, UntilTimestamp: s.Until,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -24,8 +24,10 @@ type Source struct {
 	// OnRowsRestored, if set, replaces the last steps of Restore, so the cluster stays closed without
 	// the Configuration. It runs once the cluster equals the backup, with a connection that the cluster admits.
 	OnRowsRestored func(context.Context, *bulk.Cluster) error
-	store          objectstore.Store
-	part           Part
+	// Until is as in parakvv1.RecordRestorePartsRequest.
+	Until uint64
+	store objectstore.Store
+	part  Part
 	// files are those of part.
 	files []dataFile
 }

@@ -67,9 +67,8 @@ func (c *Cluster) setRestoreWithin(ctx context.Context, attemptTimeout time.Dura
 	return nil
 }
 
-// RecordRestoreParts adds finishedMask to the progress of a restore in partCount parts, and returns the union.
-func (c *Cluster) RecordRestoreParts(ctx context.Context, restoreID uint64, partCount int, finishedMask uint64) (recordedMask uint64, err error) {
-	request := &parakvv1.RecordRestorePartsRequest{RestoreId: restoreID, PartCount: uint32(partCount), FinishedPartMask: finishedMask}
+// RecordRestoreParts adds the finished parts of request to the progress of a restore, and returns the union.
+func (c *Cluster) RecordRestoreParts(ctx context.Context, request *parakvv1.RecordRestorePartsRequest) (recordedMask uint64, err error) {
 	err = c.callAnyNode(ctx, func(ctx context.Context, node parakvv1.BulkClient) error {
 		response, err := node.RecordRestoreParts(ctx, request)
 		recordedMask = response.GetFinishedPartMask()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -105,6 +106,10 @@ func (s *Source) restoreSnapshot(ctx context.Context, cluster *bulk.Cluster, clo
 	rows, err := s.verifySnapshot(ctx, start, options.Part, cluster.Parallelism, cluster.OnProgress)
 	if err != nil {
 		return nil, err
+	}
+	rows.Until = uint64(options.Until)
+	if options.Follows {
+		rows.Until = math.MaxUint64
 	}
 	rows.OnRowsRestored = func(ctx context.Context, admitted *bulk.Cluster) error {
 		return s.createProgressRow(ctx, admitted, makeFirstProgress(start, limit, options))

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -356,4 +357,22 @@ func TestChangesOfTheBackupEqualThoseOfTheFeed(t *testing.T) {
 	if expected := listTransactions(p.DB.ReadChanges(t.Context(), client.ChangeOptions{After: after, Until: until})); len(actual) != 30 || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("transactions=%q, expected %q", actual, expected)
 	}
+}
+
+func TestPartsMustAgreeOnTheirTimestamp(t *testing.T) {
+	p, target := startPrimary(t, ArchiveOptions{Snapshot: backup.CreateOptions{FileBytes: 1}}), startCluster(t, 0)
+	at, later := p.commitAndArchive(), p.commitAndArchive()
+	restorePart := func(number int, options RestoreOptions) error {
+		options.Part = backup.Part{Number: number, Count: 2}
+		_, err := openSource(t, p.store).Restore(t.Context(), target.Cluster, options)
+		return err
+	}
+	testcheck.RequireNoError(t, restorePart(1, RestoreOptions{Until: at}))
+	for _, options := range []RestoreOptions{{}, {Until: later}, {Follows: true}} {
+		if err := restorePart(2, options); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("the restore began with --until=%d", at)) {
+			t.Fatalf("options=%+v have error=%v, expected a refusal", options, err)
+		}
+	}
+	testcheck.RequireNoError(t, restorePart(2, RestoreOptions{Until: at}))
+	target.checkEqualsSource(p.testCluster, at)
 }

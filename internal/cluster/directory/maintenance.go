@@ -64,6 +64,7 @@ func (m *Maintenance) code(c *codec.Codec, version uint8) {
 	}
 	if version >= 6 {
 		codec.Fixed(c, &m.RestoredThrough)
+		codec.Fixed(c, &m.RestoreParts.Until)
 	}
 }
 
