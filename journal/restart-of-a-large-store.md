@@ -19,7 +19,8 @@ amplification, and at 100 GB a restart reads 2.6 to 3.7 GB and adds up to 160 to
 | A real filter of 3.7 GB and 234 million hashes, from a cold disk, on four shared cores | | 8.4, 8.9 |
 | A real node of 6 GB, from the start of its process | | 1.5 |
 
-The targets of 5 and 15 s are missed. More threads on more cores were not tried.
+With four threads, the targets of 5 and 15 s are missed. The load now takes three quarters of the cores, up to 16. The real filter of 3.7 GB then took 4.5 s, in one run on another,
+quiet machine of 32 cores, so the threads' own share of that gain is unknown. The filter of 1 TB was not timed again.
 
 **Catching up.** The leader's export for a restarted follower read every table of the group to find the recent versions: 650 MB for 4.8 MB on an 18 GB store. It now passes the tables' timestamp bounds
 to Pebble as a filter. In the test of that, with one new run above nine old ones, it reads a tenth of the store. It was not timed on a large store.
