@@ -25,6 +25,9 @@ bulk reads could take as long as the rest of each batch.
   history retention. Real scans of one range would have taken four times the round trips. Without commits, a result may now take the whole lane.
 - **Yielding only to commits.** Behind 8,000 refused gets a small one took 683 ms, because the lane took most of the link. A loop whose
   admission queue is in use now applies the full pause, and the test's limit of 500 ms holds.
+- **Equal shares for gets.** A model that wrote none of the code ran 24 gets of 15 MiB beside 2,000 commits/s. All admitted ones timed out together, and 22 failed, where
+  none had before. A scan can end its page, but a get loses its work. So an overdue get now stops pausing, oldest first.
+- **A pause in proportion to the rate, full at 1,000 commits/s per loop.** In the same test, a lone large get was 16 times slower on mostly idle loops. The pause now grows with the square of the rate.
 - **Cancelling the window at a truncated range,** as before, was kept only for small windows. With small results it would discard most rows. The range now continues alone.
 
 ## Measured

@@ -5,9 +5,10 @@ import "time"
 const (
 	// MaxPauseFactor is the longest pause per unit of work of the class Background.
 	MaxPauseFactor = 16
-	// The factor rises by one for each commitRatePerFactor commits per second of a coordinator's loop.
-	commitRatePerFactor = 64
-	rateInterval        = 100 * time.Millisecond
+	// The factor grows with the square of the commits per second of a coordinator's loop, up to fullPauseRate.
+	// So a light load, which leaves the loops mostly idle, hardly slows bulk work.
+	fullPauseRate = 2400
+	rateInterval  = 100 * time.Millisecond
 	// A factor expires after factorLifetime, unless a measurement or a report renews it.
 	factorLifetime = 3 * rateInterval
 )
@@ -42,8 +43,8 @@ func (f *expiringFactor) raiseValue(now time.Duration, factor int) {
 func (m *commitMeter) CountCommit(now time.Duration) {
 	m.commitCount++
 	if elapsed := now - m.intervalStart; elapsed >= rateInterval {
-		rate := int(time.Duration(m.commitCount) * time.Second / elapsed)
-		m.own = expiringFactor{factor: min(rate/commitRatePerFactor, MaxPauseFactor), expiresAt: now + factorLifetime}
+		rate := min(int(time.Duration(m.commitCount)*time.Second/elapsed), fullPauseRate)
+		m.own = expiringFactor{factor: MaxPauseFactor * rate * rate / (fullPauseRate * fullPauseRate), expiresAt: now + factorLifetime}
 		m.intervalStart, m.commitCount = now, 0
 	}
 }

@@ -34,8 +34,8 @@ func TestShareFollowsTheRateOfCommits(t *testing.T) {
 		commitRate, minPercent, maxPercent int
 	}{
 		{Background, 0, 90, 100},
-		{Background, 50, 90, 100},
-		{Background, 300, 22, 27},
+		{Background, 500, 90, 100},
+		{Background, 1250, 22, 27},
 		{Background, 50_000, 5, 6},
 		{Maintenance, 50_000, 22, 27},
 		{Foreground, 50_000, 90, 100},

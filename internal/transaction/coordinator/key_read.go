@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -19,6 +20,10 @@ const (
 	keysPerCreditPiece = 512
 	// spareCreditFactor is the credit of a read of unknown size, in bulk results. On an idle loop, any value fits.
 	spareCreditFactor = 2
+	// A get is overdue after 1/overdueTimeoutDivisor of the time that it had when it entered the bulk lane.
+	// Without the mark of background work, it yields for at most maxUnmarkedYieldTime.
+	overdueTimeoutDivisor = 4
+	maxUnmarkedYieldTime  = 100 * time.Millisecond
 )
 
 // keyReadResult is a snapshot that holds at every timestamp from validFrom
@@ -184,7 +189,18 @@ func (k *keyRead) chooseResultBytes(share *keyShare) (int, *router.Credit) {
 	return byteCount, k.makeCredit(byteCount)
 }
 
+func (k *keyRead) computeYieldTime() time.Duration {
+	yieldTime := (k.deadline - k.context.Now) / overdueTimeoutDivisor
+	if k.isBackground {
+		return yieldTime
+	}
+	return min(yieldTime, maxUnmarkedYieldTime)
+}
+
 func (k *keyRead) sendShare(share *keyShare) {
+	if k.flow.OverdueAt == 0 && k.isBulk(share) {
+		k.flow.OverdueAt = k.context.Now + k.computeYieldTime()
+	}
 	part := k.request
 	maxBytes, credit := k.chooseResultBytes(share)
 	part.Keys, part.Bound, part.MaxResultBytes = share.keys, share.bound, uint32(maxBytes)

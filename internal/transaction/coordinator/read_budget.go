@@ -140,7 +140,7 @@ func (r *reader) makeCredit(byteCount int) *router.Credit {
 
 // chargeResult counts a result toward the loop's share of background work, unless it is small or belongs to a transaction.
 func (r *reader) chargeResult(isBulk bool, rowCount, byteCount int) {
-	if r.caller != nil && (isBulk || byteCount > r.context.GetSmallResultBytes()) {
+	if r.caller != nil && r.flow.IsBackground(r.context.Now) && (isBulk || byteCount > r.context.GetSmallResultBytes()) {
 		r.context.ChargeBackgroundBytes(rowCount*eventloop.CountPieceBytes(nil, nil) + byteCount)
 	}
 }

@@ -18,6 +18,7 @@ import (
 //   - A call holds credit only while a leaseholder works on it. It returns the credit when it waits
 //     for a lock or a route, so the lane is part of no deadlock.
 //   - Reads of transactions go first and never pause, because commits may wait for their locks.
+//   - A get has no partial result, so its work is lost if it times out. One that is overdue goes next, oldest first, and no longer pauses.
 //   - The other reads share the lane equally by bytes, and pause as bulkshare.Background.
 
 const (
@@ -25,15 +26,42 @@ const (
 	lanePieceCount      = 16
 	laneShrinkDivisor   = 16
 	resultShrinkDivisor = 8
+	// A call of a get is shed only when 1/lastReserveDivisor of its time is left.
+	lastReserveDivisor = 8
 )
 
 // BulkFlow is the calls of one read.
 type BulkFlow struct {
 	// IsForeground is set for a read in a transaction.
 	IsForeground bool
-	// nextTag is the tag of its next call, unless the lane has passed that.
-	nextTag int64
+	// OverdueAt is zero, or the time from which the read is overdue.
+	OverdueAt time.Duration
+	// serial orders the flows by their first call, and nextTag is the tag of the next one, unless the lane has passed that.
+	serial, nextTag int64
 }
+
+// flowClass orders the queue.
+type flowClass uint8
+
+const (
+	flowForeground flowClass = iota
+	flowOverdue
+	flowBackground
+)
+
+func (f *BulkFlow) getClass(now time.Duration) flowClass {
+	switch {
+	case f.IsForeground:
+		return flowForeground
+	case f.OverdueAt != 0 && now >= f.OverdueAt:
+		return flowOverdue
+	default:
+		return flowBackground
+	}
+}
+
+// IsBackground reports whether the read pauses as bulkshare.Background.
+func (f *BulkFlow) IsBackground(now time.Duration) bool { return f.getClass(now) == flowBackground }
 
 // Credit is the size of a call's result in the bulk lane.
 type Credit struct {
@@ -55,16 +83,17 @@ const (
 // bulkLane is a start-time fair queue: a call's tag is the bytes that its flow has requested before it.
 type bulkLane struct {
 	// queue may include calls that have finished.
-	queue      bulkHeap
-	heldBytes  int
-	currentTag int64
+	queue                 bulkHeap
+	heldBytes             int
+	currentTag, flowCount int64
 }
 
 type bulkCall struct {
-	id           wire.CallID
-	isForeground bool
-	tag          int64
-	expiresAt    time.Duration
+	id        wire.CallID
+	flow      *BulkFlow
+	class     flowClass
+	tag       int64
+	expiresAt time.Duration
 }
 
 // bulkHeap implements heap.Interface.
@@ -75,10 +104,11 @@ func (h bulkHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] 
 func (h *bulkHeap) Push(call any)       { *h = append(*h, call.(bulkCall)) }
 
 func (h bulkHeap) Less(left, right int) bool {
-	if h[left].isForeground != h[right].isForeground {
-		return h[left].isForeground
+	first, second := &h[left], &h[right]
+	if first.class == flowOverdue && second.class == flowOverdue {
+		return cmp.Or(cmp.Compare(first.flow.serial, second.flow.serial), cmp.Compare(first.tag, second.tag)) < 0
 	}
-	return cmp.Or(cmp.Compare(h[left].tag, h[right].tag), cmp.Compare(h[left].expiresAt, h[right].expiresAt)) < 0
+	return cmp.Or(cmp.Compare(first.class, second.class), cmp.Compare(first.tag, second.tag), cmp.Compare(first.flow.serial, second.flow.serial)) < 0
 }
 
 func (h *bulkHeap) Pop() any {
@@ -108,11 +138,11 @@ func (r *Router) HasSpareCredit() bool {
 }
 
 // getCreditTime returns when the next call of a flow can get credit, unless a result frees some first.
-func (r *Router) getCreditTime(isForeground bool) time.Duration {
+func (r *Router) getCreditTime(class flowClass) time.Duration {
 	switch {
 	case r.lane.heldBytes >= r.getLaneBytes():
 		return math.MaxInt64
-	case isForeground:
+	case class != flowBackground:
 		return 0
 	default:
 		return r.context.Bulk.GetDueTime(bulkshare.Background)
@@ -128,23 +158,35 @@ func (r *Router) acquireCredit(call *Call, isResend bool) bool {
 	case credit.state == creditQueued:
 		return false
 	}
-	tag := max(credit.Flow.nextTag, lane.currentTag)
-	credit.Flow.nextTag = tag + int64(credit.Bytes)
-	if len(lane.queue) == 0 && r.getCreditTime(credit.Flow.IsForeground) <= r.context.Now {
-		r.grantCredit(credit, tag)
+	flow, remainingTime := credit.Flow, call.Deadline-r.context.Now
+	if flow.serial == 0 {
+		lane.flowCount++
+		flow.serial = lane.flowCount
+	}
+	queued := bulkCall{id: call.id, flow: flow, class: flow.getClass(r.context.Now), tag: max(flow.nextTag, lane.currentTag), expiresAt: r.context.Now + remainingTime/2}
+	flow.nextTag = queued.tag + int64(credit.Bytes)
+	if len(lane.queue) == 0 && r.getCreditTime(queued.class) <= r.context.Now {
+		r.grantCredit(call, queued)
 		return true
+	}
+	if flow.OverdueAt != 0 {
+		queued.expiresAt = call.Deadline - remainingTime/lastReserveDivisor
 	}
 	r.clearTarget(call)
 	credit.state = creditQueued
 	r.context.Metrics.Count(metrics.LargeReadQueued)
-	heap.Push(&lane.queue, bulkCall{id: call.id, isForeground: credit.Flow.IsForeground, tag: tag, expiresAt: r.context.Now + (call.Deadline-r.context.Now)/2})
+	heap.Push(&lane.queue, queued)
 	return false
 }
 
-func (r *Router) grantCredit(credit *Credit, tag int64) {
-	credit.state = creditHeld
-	r.lane.heldBytes += credit.Bytes
-	r.lane.currentTag = max(r.lane.currentTag, tag)
+func (r *Router) grantCredit(call *Call, granted bulkCall) {
+	call.Credit.state = creditHeld
+	r.lane.heldBytes += call.Credit.Bytes
+	if read, isRead := call.Request.(*wire.Read); isRead && granted.class == flowOverdue {
+		read.IsBackground = false
+	} else {
+		r.lane.currentTag = max(r.lane.currentTag, granted.tag)
+	}
 }
 
 // returnCredit accepts a nil credit. A queued call stays queued.
@@ -162,21 +204,21 @@ func (r *Router) getNextBulkSendTime() time.Duration {
 	if len(r.lane.queue) == 0 {
 		return math.MaxInt64
 	}
-	return r.getCreditTime(r.lane.queue[0].isForeground)
+	return r.getCreditTime(r.lane.queue[0].class)
 }
 
 func (r *Router) sendBulkCalls() {
 	for r.getNextBulkSendTime() <= r.context.Now {
 		next := heap.Pop(&r.lane.queue).(bulkCall)
 		if call := r.findCall(next.id); call != nil {
-			r.grantCredit(call.Credit, next.tag)
+			r.grantCredit(call, next)
 			r.send(call)
 		}
 	}
 }
 
-// shedBulkCalls refuses the calls that have spent half of their time in the queue.
-func (r *Router) shedBulkCalls() {
+// tickBulkLane promotes the calls that have become overdue, and refuses those that have expired.
+func (r *Router) tickBulkLane() {
 	var expiredIDs []wire.CallID
 	r.lane.queue = slices.DeleteFunc(r.lane.queue, func(queued bulkCall) bool {
 		if r.context.Now >= queued.expiresAt {
@@ -184,6 +226,9 @@ func (r *Router) shedBulkCalls() {
 		}
 		return r.context.Now >= queued.expiresAt || r.findCall(queued.id) == nil
 	})
+	for index := range r.lane.queue {
+		r.lane.queue[index].class = r.lane.queue[index].flow.getClass(r.context.Now)
+	}
 	heap.Init(&r.lane.queue)
 	for _, id := range expiredIDs {
 		if call := r.findCall(id); call != nil {

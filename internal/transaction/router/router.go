@@ -432,7 +432,7 @@ func (r *Router) Tick() {
 		}
 	}
 	r.RerouteCalls()
-	r.shedBulkCalls()
+	r.tickBulkLane()
 	r.confirmReportedOutages()
 	r.probeOutages()
 	r.backlog.inFlightCount = r.countInFlightCalls()

@@ -11,17 +11,17 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// runCommits submits 2,000 small commits per second through the coordinator, until isDone.
+// runCommits submits 6,000 small commits per second through the coordinator, until isDone.
 func (s *script) runCommits(isDone func() bool) {
 	for index := 0; !isDone(); index++ {
-		s.submitBatch(s.coordinator, makePut(fmt.Sprint(carol, "/commit/", index%512), "1"))
-		s.runFor(time.Second / 2000)
+		s.submitBatch(s.coordinator, makePut(fmt.Sprint(carol, "/commit/", index%2048), "1"))
+		s.runFor(time.Second / 6000)
 	}
 }
 
 func (s *script) warmUpCommits() {
 	commitCount := 0
-	s.runCommits(func() bool { commitCount++; return commitCount > 500 })
+	s.runCommits(func() bool { commitCount++; return commitCount > 1500 })
 }
 
 func (s *script) submitBackgroundPuts(timeout time.Duration, batchCount int) (calls []call) {
@@ -67,6 +67,23 @@ func TestLargeScanYieldsToCommitsOfAnotherCoordinator(t *testing.T) {
 	s.runCommits(func() bool { return busy.Response != nil })
 	requireEqual(s, "row_count", len(busy.awaitSuccess().GetScan().Rows), rowCount)
 	requireBelow(s, "twice the latency without commits", 2*(idle.Completed-idle.Submitted), busy.Completed-busy.Submitted)
+}
+
+// At the background's share, each of these gets would take a quarter of its timeout alone.
+func TestLargeGetsThatHaveBegunFinishBesideCommits(t *testing.T) {
+	const getCount, valueCount = 8, 8
+	s := startScript(t)
+	s.commitBatch(makePut(alice, largestValue))
+	s.warmUpCommits()
+	var calls []call
+	for range getCount {
+		get := &parakvv1.GetRequest{Keys: slices.Repeat([][]byte{[]byte(alice)}, valueCount)}
+		calls = append(calls, s.submitRequest(s.coordinator, &parakvv1.Request{Body: &parakvv1.Request_Get{Get: get}, TimeoutMicroseconds: 1_000_000}))
+	}
+	s.runCommits(func() bool { return haveResponses(calls) })
+	for _, get := range calls {
+		requireEqual(s, "row_count", len(get.awaitSuccess().GetGet().Rows), valueCount)
+	}
 }
 
 func TestEveryScanOfABurstMakesProgressAndNoRowIsReadTwice(t *testing.T) {
