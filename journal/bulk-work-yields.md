@@ -32,6 +32,27 @@ bulk reads could take as long as the rest of each batch.
 
 ## Measured
 
+[docs/benchmarks.md](../docs/benchmarks.md#bulk-work) has the p99 at 50,000 transfers/s. The share and the chunks were measured only together, in single runs on a contended host,
+and not three times each. Four scans no longer raise the p50, but the p99 was still 1.9 times the plain one, and 1.7 times with the feed.
+
+**Why `--mixed` is slow.** The guess was that reads occupy the loops. The stages of its p99 say otherwise:
+
+| Stage, ms | Plain | `--mixed` before | After |
+|---|--:|--:|--:|
+| The generator starts the transfer late | 1.2 | 27.1 | 22.5 |
+| Between client and node, and the client's receiver | 2.1 | 11.9 | 13.3 |
+| The leader's queue and work | 1.6 | 16.6 | 4.7 |
+
+So the rule cut the nodes' part to under a third, and most of the rest is in the generator's process. One read per transfer alone cost 1 ms. The audit's rows
+are the probable cause: the generator had seven processors, used five, and took 10 to 18 ms per garbage collection in a smaller run. It now gets a processor
+per kind of bulk reader, and chunks reuse their buffers. Neither change was measured at that rate. A ledger should run its scans in another process than its payments.
+Long tasks on the loops are not the cause: in about 12 s of statements and scans, four pieces took over 0.4 ms of CPU time, and none over 0.8.
+
+The feed's pages are read beside the loops, where the share does not apply. That was 17% of a node's CPU time in a profile, and is the next thing to reduce.
+
+Beside 8,000 gets of 1 MB on four shared cores, the slowest small get took 127 ms instead of 1,222, and no large one timed out instead of 286. But 5,452 were served
+instead of 6,722. Beside 2,000 scans of 1 MB it took 376 ms instead of 1,406. Without commits, an import, an export and a scan of 500,000 rows took about as long as before.
+
 With three nodes on four shared cores, 500 concurrent scans of 10,000 rows completed 70.6 per second without a failure, against 18.9 with 596 failures.
 Eight scanners had 49 and 65 per second. These are single runs on a busy machine.
 
