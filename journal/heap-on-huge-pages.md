@@ -43,7 +43,18 @@ A first version led by 16 MiB, and the sizing of the heap took its reservation f
 If the hypervisor backs memory on first use, a fault blocks its core for [13 to 23 ms](store-stalls.md), so there is a fallback to small pages. It used to follow one fault with
 over 2 ms of elapsed time, which any preemption caused, so the store's buffers lost their huge pages in every run. It now takes the thread's CPU time, and three slow faults in a row or over a fifth of all.
 
+## The price in memory
+
+A nearly idle node peaked at 146 MiB resident instead of 120. After a load, the runtime releases the pages between the surviving objects, and `khugepaged` filled
+them again at about 1.3 MiB/s. So a heap that has shrunk now has huge pages only up to 64 MiB beyond its size. Resident MiB of one node after 20 s of load, in one run each:
+
+| Variant | After 120 s | 200 s | 240 s | 280 s | 320 s |
+|---|--:|--:|--:|--:|--:|
+| cead745a | 482 | 482 | 481 | 481 | 483 |
+| Advice for the whole region | 522 | 521 | 552 | 606 | 659 |
+| Advice that follows the heap | 530 | 527 | 550 | 575 | 575 |
+
 ## Open
 
 - A burst of allocation passes the goroutine, so on such a hypervisor a loop can meet slow faults for up to 200 ms before the fallback. That was not provoked.
-- After a load ends, `khugepaged` may refill partly released huge pages, up to the heap's earlier size. That was not measured.
+- After an idle period, the heap grows back into partly resident pages, which stay small until `khugepaged` reaches them. The gain in such a second period of load was not measured.

@@ -13,14 +13,16 @@ const (
 	heapCheckInterval = 200 * time.Millisecond
 	// The resident pages lead the heap by minLeadBytes plus twice its latest growth, up to maxLeadBytes.
 	minLeadBytes, maxLeadBytes = PageBytes, 4 * PageBytes
+	// A heap that has shrunk keeps huge pages up to one or two times marginBytes beyond its size.
+	marginBytes = 16 * PageBytes
 )
 
 // heapRegion is the part of the address space that Go's heap fills first.
 type heapRegion interface {
 	// populatePage makes the huge page at offset resident, and returns the CPU time of its fault.
 	populatePage(offset int) (time.Duration, error)
-	// disableHugePages makes all later faults use small pages.
-	disableHugePages()
+	// limitHugePages selects huge pages below offset, and small ones from it on. Resident pages keep their size.
+	limitHugePages(offset int)
 }
 
 // Heap keeps the start of Go's heap on huge pages. The objects of the commit path lie
@@ -30,14 +32,16 @@ type Heap struct {
 	regionBytes int
 	// retainedBytes is the size of the heap at the last check, and populatedBytes the end of the resident pages.
 	retainedBytes, populatedBytes int
-	faults                        *faultMonitor
+	// peakBytes is the highest retainedBytes, and hugeBytes the latest offset of limitHugePages.
+	peakBytes, hugeBytes int
+	faults               *faultMonitor
 }
 
 // ReserveHeap selects huge pages for the next byteCount bytes of Go's heap. It makes none resident.
 // It stops the world, and must precede the allocations of the process's work. The caller must call Run.
 func ReserveHeap(byteCount int) *Heap {
 	region, regionBytes := reserveHeapRegion(byteCount)
-	return &Heap{region: region, regionBytes: regionBytes, faults: &processFaults}
+	return &Heap{region: region, regionBytes: regionBytes, hugeBytes: regionBytes, faults: &processFaults}
 }
 
 // Run returns when ctx ends, or when the heap uses no more huge pages.
@@ -68,13 +72,28 @@ func (h *Heap) populateAhead(retainedBytes int) (isEnabled bool) {
 		h.populatedBytes = heapEnd // The runtime has released pages, or has faulted them itself.
 	}
 	h.retainedBytes = retainedBytes
+	h.updateHugeBytes()
 	for ; h.populatedBytes < min(retainedBytes+leadBytes, h.regionBytes); h.populatedBytes += PageBytes {
 		duration, err := h.region.populatePage(h.populatedBytes)
 		h.faults.observeFault(duration)
 		if err != nil || h.faults.hasSlowFaults() {
-			h.region.disableHugePages()
+			h.region.limitHugePages(0)
 			return false
 		}
 	}
 	return true
+}
+
+// updateHugeBytes excludes the addresses that the heap has released. A few objects remain among them, and
+// the kernel would otherwise fill each of their pages up to a huge one, until the heap had its peak size again.
+func (h *Heap) updateHugeBytes() {
+	h.peakBytes = max(h.peakBytes, h.retainedBytes)
+	hugeBytes := (h.retainedBytes/marginBytes + 2) * marginBytes
+	if hugeBytes >= min(h.peakBytes, h.regionBytes) {
+		hugeBytes = h.regionBytes
+	}
+	if hugeBytes != h.hugeBytes {
+		h.hugeBytes = hugeBytes
+		h.region.limitHugePages(hugeBytes)
+	}
 }

@@ -64,6 +64,8 @@ func (r addressRegion) populatePage(offset int) (duration time.Duration, err err
 	return duration, err
 }
 
-func (r addressRegion) disableHugePages() {
-	_ = r.advise(0, r.byteCount, unix.MADV_NOHUGEPAGE) // It fails only where MADV_HUGEPAGE has.
+// limitHugePages ignores errors, which leave the earlier advice in effect.
+func (r addressRegion) limitHugePages(offset int) {
+	_ = r.advise(0, uintptr(offset), unix.MADV_HUGEPAGE)
+	_ = r.advise(uintptr(offset), r.byteCount-uintptr(offset), unix.MADV_NOHUGEPAGE)
 }

@@ -20,7 +20,7 @@ func TestLaterAllocationsAreInTheReservedRegionAndKeepTheirBytes(t *testing.T) {
 		t.Skip("the kernel has no transparent huge pages")
 	}
 	region := reserved.(addressRegion)
-	defer region.disableHugePages()
+	defer region.limitHugePages(0)
 	data := bytes.Repeat([]byte{1}, allocatedBytes)
 	offset := int(uintptr(unsafe.Pointer(&data[allocatedBytes/2]))-region.start) / PageBytes * PageBytes
 	if regionBytes < reservedBytes-2*PageBytes || offset < 0 || offset >= regionBytes {

@@ -12,6 +12,7 @@ type fakeRegion struct {
 	getFaultDuration func(pageIndex int) time.Duration
 	err              error
 	pageIndexes      []int
+	hugeBytes        int
 	isDisabled       bool
 }
 
@@ -20,7 +21,19 @@ func (r *fakeRegion) populatePage(offset int) (time.Duration, error) {
 	return r.getFaultDuration(offset / PageBytes), r.err
 }
 
-func (r *fakeRegion) disableHugePages() { r.isDisabled = true }
+func (r *fakeRegion) limitHugePages(offset int) { r.hugeBytes, r.isDisabled = offset, offset == 0 }
+
+func TestReleasedAddressesGetNoHugePages(t *testing.T) {
+	region := &fakeRegion{getFaultDuration: func(int) time.Duration { return 0 }}
+	heap := Heap{region: region, regionBytes: 32 * marginBytes, faults: &faultMonitor{}}
+	// The sizes are multiples of marginBytes.
+	for _, step := range []struct{ heapSize, expectedSize int }{{1, 32}, {16, 32}, {15, 32}, {1, 3}, {4, 6}, {16, 32}, {64, 32}, {40, 32}} {
+		heap.populateAhead(step.heapSize * marginBytes)
+		if region.hugeBytes != step.expectedSize*marginBytes {
+			t.Errorf("step=%+v has huge_bytes=%d", step, region.hugeBytes)
+		}
+	}
+}
 
 func TestResidentPagesLeadTheHeap(t *testing.T) {
 	region := &fakeRegion{getFaultDuration: func(int) time.Duration { return 0 }}
