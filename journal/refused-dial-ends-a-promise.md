@@ -70,7 +70,7 @@ files. From SIGKILL to the end of a connection, on a busy machine:
 | After load | 970 MB | 136, 137, 163 |
 
 The fixed 90 ms are probably the end of the log's AIO context, which waits for RCU grace periods. At 55 ms per GB, **a node of about 6 GB in small pages gains
-nothing**, and fails over after 400 ms as before. The rest of each figure is the backlog, which drains slowly because three quarters of the cores are busy anyway.
+nothing**, and failed over after 400 ms until [silence was reported](reported-silence.md). The rest of each figure is the backlog, which drains slowly because three quarters of the cores are busy anyway.
 
 A helper process that shares the address space could close the sockets first. It was not built: it needs a raw `clone` in assembly, and the lock of the data directory would
 outlive the process that a supervisor waits for. The out-of-memory killer and a kill of the control group would end the helper too.

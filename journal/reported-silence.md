@@ -39,4 +39,21 @@ During a move, a fourth replica can still hear a leader that two zones have repo
 
 ## Gain
 
-The slowest transfer in virtual time, at 1,000/s on 15 nodes, after a leaseholder's or a zone's power loss: about 120 ms, against 416 to 424.
+In virtual time, at 1,000/s on 15 nodes, no transfer takes over 180 ms after a leaseholder's or a zone's power loss. Before, the slowest took 416 to 424 ms.
+
+The slowest transfer in ms at 50,000/s on real processes, one run each, with phases of 4 s on 32 cores. The host was noisy: its CPUs waited 2 to 48 s per group of runs, most in the
+first run of cead745a. bfe64c5f also has other changes that save CPU time, so **the gain is not that of this rule alone.**
+
+| Fault | Nodes | cead745a | bfe64c5f | Target |
+|---|--:|--:|--:|--:|
+| A killed leaseholder | 9 | 438 | 159 | 250 |
+| A paused leaseholder | 9 | | 179 | 700 |
+| The same | 60 | 705 | 389 | 700 |
+| A paused zone; its return | 60 | 942; 823 | 565; 272 | 700 |
+| A killed zone; its restart | 60 | 483; 1,147 at 698f5d3f | **305; 586** | 250 |
+| The longest read of a coordinator crash | 60 | 622 to 775 at 698f5d3f | 360, 417, 349, 340 | 700 |
+
+A fifth coordinator crash was cut off by the time limit of my script. No node with much memory was killed: a pause stands in for it, because it never closes a socket.
+By that measure, such a kill meets 250 ms on 9 nodes and **misses it on 60 that share 32 cores.** I did not trace those runs. A likely cause is that late replies on shared cores extend the timeout.
+
+**The restart of a zone still misses its target.** The p99 of its seconds was 469, 432, 65 and 93 ms, against a steady 43. Nothing here changes [that cost](returning-zone.md).
