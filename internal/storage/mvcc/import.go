@@ -14,6 +14,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
+// maxStreamSpaceFactor times ExportRequest.MaxBytes exceeds the tables of a stream.
+const maxStreamSpaceFactor = 2 * maxBlockSpanFactor
+
 // minImportSlotCount lets one Import decode while another syncs a table.
 const minImportSlotCount = 2
 
@@ -47,6 +50,8 @@ type Import struct {
 	header  *streamHeader
 	section *streamSection
 	end     []byte
+	// usesTables is unset on a nearly full disk. The node's own checks count the write buffer, and so let it use the last permitted byte.
+	usesTables bool
 	// sectionRows are kept until their size shows whether they fill a table, which sets isSectionInTable.
 	sectionRows      []byte
 	isSectionInTable bool
@@ -120,7 +125,7 @@ func (i *Import) addItem(item *chunkItem) error {
 	}
 	switch item.kind {
 	case itemHeader:
-		i.header = item.header
+		i.header, i.usesTables = item.header, !i.writer.store.lacksSpaceForImport(maxStreamSpaceFactor*i.request.MaxBytes)
 		return i.checkUnlistedSpans()
 	case itemRow:
 		return i.addRow(item.key, item.value)
@@ -162,6 +167,10 @@ func (i *Import) addRow(key, value []byte) error {
 	if isAccepted, err := i.acceptRow(key, value); !isAccepted || !i.section.keys.Contains(key) {
 		return err
 	}
+	if !i.usesTables {
+		i.uncommittedRows = rowcodec.AppendRow(i.uncommittedRows, key, value)
+		return nil
+	}
 	if i.isSectionInTable {
 		return i.tables.PutRow(key, value)
 	}
@@ -191,7 +200,7 @@ func (i *Import) addBlock(stored []byte) error {
 		return err
 	}
 	rows, keys := i.block.Rows, i.section.keys.Intersect(rowcodec.AllVersions)
-	isWhole := keys.Contains(rows[0].Key) && keys.Contains(rows[len(rows)-1].Key)
+	isWhole := i.usesTables && keys.Contains(rows[0].Key) && keys.Contains(rows[len(rows)-1].Key)
 	for index := 0; index < len(rows) && isWhole; index++ {
 		isWhole, _ = i.acceptRow(rows[index].Key, rows[index].Value) // addRow repeats any error.
 	}

@@ -371,12 +371,29 @@ func TestSweepErasesAnInstalledValueThatWasOverwritten(t *testing.T) {
 	}
 }
 
-func TestImportLeavesTheReserveOfTheDisk(t *testing.T) {
-	source, _ := openCopySource(t, rand.New(rand.NewPCG(4, 0)), 1000, 1)
-	for freeBytes, expected := range map[uint64]error{100 << 10: ErrNoSpaceForTables, 10 << 20: nil} {
+func TestImportUsesTheWriteBufferOnANearlyFullDisk(t *testing.T) {
+	const streamBytes = 1 << 20
+	source, _ := openCopySource(t, rand.New(rand.NewPCG(4, 0)), 1000, 2)
+	for freeBytes, expectsBlocks := range map[uint64]bool{2 * streamBytes: false, 10 * streamBytes: true} {
 		receiver, _ := openTestSession(t, freeBytesFS{vfs.NewMem(), freeBytes})
-		_, _, err := copySpans(t, source, receiver, wholeStore.Spans, 1<<30, 16<<10)
-		requireErrorIs(t, err, expected)
-		requireEqual(t, "staged_table_count", len(listStagedNames(t, receiver)), 0)
+		_, blockCount, err := copySpans(t, source, receiver, wholeStore.Spans, streamBytes, 16<<10)
+		requireNoError(t, err)
+		requireEqual(t, "has_blocks", blockCount > 0, expectsBlocks)
+		requireEqual(t, "has_all_rows", maps.Equal(readStoredRows(t, receiver), readStoredRows(t, source)), true)
 	}
+}
+
+func TestImportEndsOnceItsTablesWouldTakeTheReserve(t *testing.T) {
+	fs := &freeBytesFS{vfs.NewMem(), 1 << 40}
+	receiver := openStoreWithoutMerges(t, Options{Directory: "store", FS: fs})
+	importer := receiver.NewImport(makeWholeRequest(0), ImportTarget{})
+	for _, expected := range []error{nil, ErrNoSpaceForTables} {
+		importer.PrepareChunk(encodeItems(headerItem, makeSectionItem(false), largeVersionRow))
+		_, err := importer.Run()
+		requireErrorIs(t, err, expected)
+		fs.freeBytes = 100 << 10
+	}
+	importer.Discard()
+	requireEqual(t, "staged_table_count", len(listStagedNames(t, receiver)), 0)
+	requireNoError(t, receiver.Close())
 }
