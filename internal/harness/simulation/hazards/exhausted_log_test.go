@@ -26,8 +26,8 @@ func (s *script) exhaustLog() (committed *transaction) {
 }
 
 // holdWriteGateReports lets requests reach a leader whose gate refuses them.
-func (s *script) holdWriteGateReports() *capture {
-	return s.holdMessages(messages{class: matchKinds(wire.KindWriteGateReport)})
+func (s *script) holdWriteGateReports() {
+	s.holdMessages(messages{class: matchKinds(wire.KindWriteGateReport)})
 }
 
 func TestExhaustedLogEndsTransactionsWithoutEntries(t *testing.T) {
