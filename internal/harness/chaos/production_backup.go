@@ -131,7 +131,7 @@ func (p *protection) startFollower(ctx context.Context) error {
 	p.follower = startTask(ctx, func(ctx context.Context) error {
 		_, err := source.Restore(ctx, p.standby, continuous.RestoreOptions{Follows: true, SkipsSettings: true})
 		if ctx.Err() != nil {
-			return nil
+			return nil //nolint:nilerr // The scenario has stopped the follower, which is its normal end.
 		}
 		return err
 	})
