@@ -1,6 +1,6 @@
 # Review of the tests and promises that changed after cead745a
 
-A model read the changes of all existing tests, harness rules and `docs/guarantees.md` from cead745a to fcc3ead4. It wrote only those under "Changed by the review".
+A model read the changes of all existing tests, harness rules, `.ci` and `docs/guarantees.md` from cead745a to fcc3ead4. It wrote only those under "Changed by the review".
 Verdicts come from reading, except where a run is named. The history checker lost no check, and no simulation lost a fault or a minimum path count.
 
 ## Changed by the review
@@ -19,7 +19,8 @@ Verdicts come from reading, except where a run is named. The history checker los
 | The placement model's limit of concurrent copies | A copy below 16 MiB counts as a fraction, so a node may receive up to eight times as many | That is the fix for slow placement. Large copies have the same limit |
 | `TestBulkReadsAreLimitedByKeyCountAndLeaveRoomForOtherRequests` | Deleted with the limit of 32,768 pending keys | Reservations of memory replace it, and `TestLargeReadsThatWaitForAnotherGroupHoldBoundedMemoryAndAreNotDiscarded` bounds those. No test bounds the pending keys, other than by the bytes of requests |
 | `TestBurstOfLargeReadsYieldsTheEventLoop`, `TestSmallReadWaitsForABoundedPartOfABurstOfLargeReads` | Deleted with the leaseholder's budget per batch | The caller's credits bound that now, and the scripts of `read_burst_test.go` bound a small read's latency. No test bounds one batch's bytes for many callers |
-| The five tests of `client/slow_download_test.go` | Deleted. They ran in virtual time, and bounded the latency of an overdue commit | Three were expected failures. `TestSmallCallsOvertakeDownloadsFromTheOnlyEndpoint` covers all on real sockets, with a bound in bytes. None covers a node that sends no chunks |
+| The five tests of `client/slow_download_test.go` | Deleted. They ran in virtual time, and bounded the latency of an overdue commit | Three were expected failures. `TestSmallCallsOvertakeDownloadsFromTheOnlyEndpoint` has the hardest case, one endpoint, on real sockets and with a bound in bytes. The cases with a second node or zone tested a way around the download, which is deleted |
+| `TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint` | The get of an open transaction must end before the upload, instead of within 1 s, and the idle timeout is longer | That get was an expected failure. The bound in bytes is that of the test's other calls, and a get that waits for the upload fails it |
 | Five tests of uploads in `client`, and `TestUploadDetector` | Deleted with the second connection and the detector | `TestSmallCallsOvertakeAnUploadToTheOnlyEndpoint` and `chunks_test.go` cover the chunks that replace them |
 | `TestLargeReadArrivesInPiecesOfOneSnapshot` | At most 16 remainders in transit, instead of exactly 16 | The bound is the property, and the test still waits for the first |
 | `TestGroupsSinceAVersionCoverTheRangeOfThatVersion` | After a merge, it expects the groups of a wider span | Still an equality, and the same one without merges |
@@ -33,11 +34,12 @@ Verdicts come from reading, except where a run is named. The history checker los
 | `TestResumedLeaderServesNoReadAndNoFailedCondition`, `TestOwnWaitForAFailoverDoesNotCountAsBlocking`, `TestBacklogOfAKilledZoneIsPacedAndEndsSoon`, `TestIsolationRequiresTheLossOfBothOtherZones` | They drop silence reports, which keeps their schedule and limits. `TestLeaderThatResumesDeposedWithinItsLeaseGivesNoStaleAnswer` covers the early failover |
 | `TestTransferLatencyAfterAFault` | 180 ms instead of 460 ms after a power loss. Two cases keep the earlier limit for the earlier path |
 | `TestPlacementSettlesAfterRepeatedJoinsAndFaults` | An expected failure of one seed, which no longer runs the same schedule. A test of the planner's model replaces it. Seed 32000028 passed when run again |
-| Eight other expected failures, of copies, read bursts, relays, uploads, exhausted logs and released locks | Regular tests with the same limits. That of uploads has a longer idle timeout, and its bound is in bytes |
+| Eight other expected failures, of copies, read bursts, relays, uploads, exhausted logs and released locks | Regular tests with the same limits, except that of uploads above |
 | `TestDeferredReadNeedsTheLeaseWhenItResumes`, `TestShedScanEndsItsPageEarly`, and the tests of shed reads | Replaced by `TestPausedReadNeedsTheLeaseWhenItResumes`, `TestEveryScanOfABurstMakesProgressAndNoRowIsReadTwice`, and tests that permit no refusal |
 | The scripts of exhausted logs and scarce disks | They hold the reports of write gates, so that requests still reach the leader. New ones cover the reports |
 | `TestConcurrentRoundsLoseNoRowAndRestoreNoClearedOne`, the store's model test | The first merges the metadata alone, as the store does. The second finishes a pending flush before an import, which may flush |
 | The tests of exports, the hash table, roles and the directory | New signatures, the role `monitor`, and more cases |
+| The tests of the Node.js example | Deleted with the example. The conformance suite has each case: request IDs, exact integers, a lost request or response, and a proxy that sends each call to another node |
 | The seeds | Background requests and range merges draw random numbers, so every seed has a new schedule. Two minimum path counts were added |
 
 ## `Cluster.Close`
