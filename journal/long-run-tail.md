@@ -44,6 +44,14 @@ long wait they work for as long, so a saturated core does not starve them.
 With it, a scheduler trace of 2.5 s still had 34 waits of the generator behind a node's thread, of 2 ms on average. Short runs had a p99 of 8.7 and 9.1 ms on disk, of which the generator and the client took 1.0 and 2.1,
 against 2.8 without it on another host. Sixty nodes had 29 and 34 ms over 8 s, and the memory-backed peak of 9 nodes was 133,000/s twice.
 
+## Both together
+
+Three alternating pairs of 130 s had a p99 of 14.7, 15.5 and 15.9 ms, against 22.3 (on a busy host), 45.7 and 23.0 for cead745a. Both wrote 60 GiB, with a write amplification of 1.71 to 1.72
+against 1.73 to 1.76, so hardly any merging moved past the end. The median second had a p99 of 8.7 to 10.2 ms against 9.5 to 10.9, so the gain is in the slow phases.
+
+**Neither change's own gain was measured.** The pairs include all other work since cead745a, and a typo in the script left the yield on in the runs that were to go without it.
+The syncs remain 8 to 9 ms of the p99. The catch-up at twice the rate may add to that in fast phases; a lower factor was not tried.
+
 ## Not kept
 
 | Attempt or option | Reason |
