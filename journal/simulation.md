@@ -108,3 +108,9 @@ the scripted `TestSuccessorWithASlowerClockStartsAboveTheLastRead` detects it.
 Seed 12026 at 083598c left the system group with two replicas for a minute. The run had put a decommissioned node's disk back
 on a host that had since joined under a new ID. The host exited for good, so the new ID was lost, and the 5-minute repair delay
 exceeded the minute allowed for convergence. The product was right. Such a host now restarts with an empty disk.
+
+## A final audit that outlasts its history
+
+Seed 50000199 of fcc3ead4 times out in the final audit, with no wrong answer. Its history retention is 431 ms, and the audit's scan of all keys takes about 520 ms, so each attempt gets `HISTORY_EXPIRED`.
+In its trace the scan reads one range after another, 6,400 bytes at a time, behind a batch interval of 8 ms. Whether the bulk lane made that scan slower was not measured. The audit could hold its history,
+as a backup does. That changes a fault test, so it needs a review, and was not done.
