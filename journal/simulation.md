@@ -114,3 +114,11 @@ exceeded the minute allowed for convergence. The product was right. Such a host 
 Seed 50000199 of fcc3ead4 times out in the final audit, with no wrong answer. Its history retention is 431 ms, and the audit's scan of all keys takes about 520 ms, so each attempt gets `HISTORY_EXPIRED`.
 In its trace the scan reads one range after another, 6,400 bytes at a time, behind a batch interval of 8 ms. Whether the bulk lane made that scan slower was not measured. The audit could hold its history,
 as a backup does. That changes a fault test, so it needs a review, and was not done.
+
+Seed 50000657 fails in the same way, with a retention of 222 ms. In seed 50001638, one page of a scan of all keys takes 1.08 s without a fault; that run was not traced further.
+
+## An ambiguous result with contact
+
+In seed 50000934, node 2 forwards a commit with a timeout of 136 ms to node 3, while a loop of node 1 stalls for 331 ms. At the timeout, node 2 asks the record for the outcome. It does not
+get an abort, and only an abort would be definite for a forwarded request, so it answers `AMBIGUOUS`. Node 3's response arrives 3.5 ms later. The forwarder could keep waiting
+for a reachable coordinator after such an answer. That was not tried.
