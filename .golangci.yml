@@ -3,7 +3,7 @@ linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, exhaustive, gocritic, misspell, nilerr, unconvert, unparam, usestdlibvars]
   settings:
-    # A layer imports only itself and the layers that it lists. docs/architecture.md describes them.
+    # A layer imports only itself and the layers that it lists. docs/design/architecture.md describes them.
     depguard:
       rules:
         base:

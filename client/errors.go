@@ -28,7 +28,7 @@ var (
 	ErrHistoryExpired = errors.New("history expired")
 	// ErrDiskFull means that the majority of a written key needs a replica with a nearly full disk.
 	// Reads work, and so do deletes unless they would reach a critical disk
-	// (docs/storage.md#full-disks). It is not retried.
+	// (docs/design/storage.md#full-disks). It is not retried.
 	ErrDiskFull = errors.New("disk full")
 	// ErrPermissionDenied means that the role or the grants of the client's certificate do not
 	// permit the call, or that the client and the nodes do not accept each other's

@@ -1,5 +1,5 @@
 # Example Prometheus alert rules. They expect one scrape job, named parakv, that
-# covers every node of one cluster. docs/monitoring.md says how to respond.
+# covers every node of one cluster. docs/reference/monitoring.md says how to respond.
 groups:
   - name: parakv
     rules:

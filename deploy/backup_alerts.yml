@@ -1,5 +1,5 @@
 # Example Prometheus alert rules for the --http-listen of `parakv backup --continuous`, as the job parakv-backup,
-# and of `parakv restore --follow`, as the job parakv-standby. docs/continuous-backup.md says how to respond.
+# and of `parakv restore --follow`, as the job parakv-standby. docs/guide/continuous-backup.md says how to respond.
 groups:
   - name: parakv-backup
     rules:

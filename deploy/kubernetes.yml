@@ -1,4 +1,4 @@
-# A cluster in the namespace "parakv". docs/kubernetes.md has the steps and the requirements.
+# A cluster in the namespace "parakv". docs/guide/kubernetes.md has the steps and the requirements.
 apiVersion: v1
 kind: Service
 metadata: {name: parakv, namespace: parakv}

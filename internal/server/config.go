@@ -27,7 +27,7 @@ const (
 
 const (
 	maxBatchInterval = 32 * time.Millisecond
-	// dedicatedSpinTime outlasts a sync and the gaps between batches (journal/loop-io.md).
+	// dedicatedSpinTime outlasts a sync and the gaps between batches (journal/performance/loop-io.md).
 	dedicatedSpinTime = time.Millisecond
 	// maxMemtableBytes bounds the time of a flush and the memory of the write buffers.
 	maxMemtableBytes = 1 << 30
@@ -62,7 +62,7 @@ type Config struct {
 	ShardCount int
 	// BatchInterval replaces the time between a busy coordinator's batches, which zero derives
 	// from the load and the fan-out. Set it for a network whose packets cost unusually
-	// much or little (journal/few-busy-links.md).
+	// much or little (journal/network/few-busy-links.md).
 	BatchInterval time.Duration
 	// SpinTime is how long an event loop polls after an event before it sleeps. Zero
 	// selects dedicatedSpinTime for a busy loop on a core of its own, and no polling for others.

@@ -21,7 +21,7 @@ type syncedLog interface {
 
 // logSyncer keeps one write of the log in flight while syncs are requested. The shard
 // loops submit and finish the writes themselves, so a sync waits for no other thread.
-// A worker executes those that would block (journal/loop-io.md).
+// A worker executes those that would block (journal/performance/loop-io.md).
 type logSyncer struct {
 	log syncedLog
 	// writer is nil if the worker executes every write.

@@ -270,7 +270,7 @@ func TestAlertRulesAndManualAgreeWithTheExportedMetrics(t *testing.T) {
 	_, exported := observer{t: t, cluster: sharedCluster}.fetchPath(http.MethodGet, "/metrics", "")
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	requireNoError(t, err)
-	manual, err := os.ReadFile("../../docs/monitoring.md")
+	manual, err := os.ReadFile("../../docs/reference/monitoring.md")
 	requireNoError(t, err)
 	requireAll := func(pattern, source, targetName, target, format string) {
 		matches := regexp.MustCompile(pattern).FindAllStringSubmatch(source, -1)
@@ -286,8 +286,8 @@ func TestAlertRulesAndManualAgreeWithTheExportedMetrics(t *testing.T) {
 	}
 	requireAll(`(parakv_\w+)`, string(rules)+string(manual), "/metrics", exported, `\bNAME[ {]`)
 	requireAll(`((?:event|stage)="\w+")`, string(rules), "/metrics", exported, `NAME`)
-	requireAll(`# TYPE (parakv_\w+)`, exported, "docs/monitoring.md", string(manual), "`NAME[`{]")
-	requireAll(`alert: (\w+)`, string(rules), "docs/monitoring.md", string(manual), "`NAME`")
+	requireAll(`# TYPE (parakv_\w+)`, exported, "docs/reference/monitoring.md", string(manual), "`NAME[`{]")
+	requireAll(`alert: (\w+)`, string(rules), "docs/reference/monitoring.md", string(manual), "`NAME`")
 }
 
 func TestStatusAdvisesNoInitForANodeThatWaitsToRejoin(t *testing.T) {

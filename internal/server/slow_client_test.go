@@ -21,7 +21,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// These are the limits of docs/security.md.
+// These are the limits of docs/guide/security.md.
 const (
 	shedBufferedBytes = 192 << 20
 	maxBufferedBytes  = 384 << 20

@@ -210,7 +210,7 @@ func (c tlsCluster) testConnectionKinds(t *testing.T) {
 	}
 }
 
-// documentedRoles is the table of docs/security.md, by service or by method.
+// documentedRoles is the table of docs/guide/security.md, by service or by method.
 var documentedRoles = map[certs.Role][]string{
 	certs.RoleMonitor: {
 		"Health", "ServerReflection", "Tracing", "Transactions.ListTransactions", "Monitoring.SampleNode", "Monitoring.ListGroups",

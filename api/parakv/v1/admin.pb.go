@@ -469,7 +469,7 @@ func (x *GetNodeStatusResponse) GetVerification() *VerificationStatus {
 	return nil
 }
 
-// The counters start when the store is opened. docs/monitoring.md describes each field's metric.
+// The counters start when the store is opened. docs/reference/monitoring.md describes each field's metric.
 type StoreStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size of the tables of each level, the newest first.

@@ -211,7 +211,7 @@ const (
 	// The role of the client's certificate does not permit the request.
 	ErrorReason_ERROR_REASON_PERMISSION_DENIED ErrorReason = 9
 	// The majority of a written range needs a replica with a nearly full disk. Reads work,
-	// and so do deletes unless they would reach a critical disk (docs/storage.md#full-disks).
+	// and so do deletes unless they would reach a critical disk (docs/design/storage.md#full-disks).
 	ErrorReason_ERROR_REASON_DISK_FULL ErrorReason = 10
 	// An operator canceled the transaction. Do not retry it automatically.
 	ErrorReason_ERROR_REASON_CANCELED ErrorReason = 11
@@ -845,7 +845,7 @@ type GetClusterResponse struct {
 	Nodes       []*NodeAddress `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	RangeCount  uint32         `protobuf:"varint,6,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	GroupCount  uint32         `protobuf:"varint,7,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	// The node also serves the frames of Multiplex without gRPC; see docs/api.md.
+	// The node also serves the frames of Multiplex without gRPC; see docs/reference/api.md.
 	AcceptsDirectStream bool `protobuf:"varint,8,opt,name=accepts_direct_stream,json=acceptsDirectStream,proto3" json:"accepts_direct_stream,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -12,7 +12,7 @@ interface Identity {
   receiveTime: number;
 }
 
-/** Builds transaction IDs from a recent GetCluster response, which saves a call per batch. docs/api.md has their layout. */
+/** Builds transaction IDs from a recent GetCluster response, which saves a call per batch. docs/reference/api.md has their layout. */
 export class TransactionIdSource {
   private identity?: Identity;
 

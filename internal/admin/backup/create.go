@@ -18,7 +18,7 @@ import (
 
 const (
 	// DefaultParallelism is above that of the other bulk jobs, because a worker reads one page at
-	// a time; see journal/backup-to-object-storage.md.
+	// a time; see journal/backup/backup-to-object-storage.md.
 	DefaultParallelism = 48
 	// DefaultResumeWindow is the default of CreateOptions.ResumeWindow.
 	DefaultResumeWindow = time.Hour

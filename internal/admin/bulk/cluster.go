@@ -21,7 +21,7 @@ const (
 	// DefaultParallelism is the number of spans, files or input chunks in progress.
 	DefaultParallelism = 16
 	// DefaultQueueDelay keeps an otherwise idle cluster busy. 5 ms hardly affects
-	// transfers, at a quarter of the rate; see journal/bulk-path.md.
+	// transfers, at a quarter of the rate; see journal/backup/bulk-path.md.
 	DefaultQueueDelay = 25 * time.Millisecond
 	// nodeTimeout ends a call to a node that is paused or cut off.
 	nodeTimeout   = 4 * time.Second

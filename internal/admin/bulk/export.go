@@ -32,7 +32,7 @@ type ExportOptions struct {
 	// FormatRows returns the output for rows. It is called concurrently.
 	FormatRows func([]client.Row) ([]byte, error)
 	// Unordered writes pages as they arrive. In key order, large ranges are read
-	// one at a time; see journal/bulk-path.md.
+	// one at a time; see journal/backup/bulk-path.md.
 	Unordered bool
 }
 

@@ -11,7 +11,7 @@ const (
 	maxQueueTime           = sweepInterval / 5
 	maxContendedSweepCount = 3
 	// smallMachineQueueTime replaces maxQueueTime if at least half of the cores are dedicated. Other processes then need
-	// those cores too, and a thread that stays on one waits less than a free one (journal/small-machines.md).
+	// those cores too, and a thread that stays on one waits less than a free one (journal/operations/small-machines.md).
 	smallMachineQueueTime = sweepInterval * 45 / 100
 	// A Partition that has released its cores tries them again after a time that doubles.
 	minReleaseTime = 10 * time.Second

@@ -3,5 +3,5 @@
 // thread, and lets background work yield its core. Any goroutine may use it.
 //
 // A kernel may queue a woken thread behind a busy one although cores are idle,
-// which delays it by milliseconds. journal/event-loop.md has the measurements.
+// which delays it by milliseconds. journal/performance/event-loop.md has the measurements.
 package affinity

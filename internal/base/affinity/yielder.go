@@ -7,7 +7,7 @@ const minYieldInterval = 100 * time.Microsecond
 
 // Yielder lets long background work hand its core to threads that wait for it. The kernel often queues a
 // woken thread behind running work although other cores are idle, and then lets that work finish its
-// time slice of several milliseconds (journal/long-run-tail.md).
+// time slice of several milliseconds (journal/performance/long-run-tail.md).
 //
 // The zero value is ready for use by one goroutine.
 type Yielder struct{ dueAt time.Time }

@@ -4,5 +4,5 @@
 // run on the loop or its peers, each task is followed by a pause in proportion to its cost. Without
 // commits there is no pause, so a backup or an export of an idle cluster runs at full speed.
 //
-// Only the goroutine of the loop may call a Scheduler. journal/bulk-work-yields.md has the measurements.
+// Only the goroutine of the loop may call a Scheduler. journal/backup/bulk-work-yields.md has the measurements.
 package bulkshare

@@ -18,7 +18,7 @@ const (
 
 // faultMonitor ends the use of huge pages if their faults are often slow. If a hypervisor backs memory
 // on first use, each one blocks a core for about 20 ms, and every thread that waits for it.
-// See journal/heap-on-huge-pages.md.
+// See journal/performance/heap-on-huge-pages.md.
 type faultMonitor struct {
 	mutex sync.Mutex
 	score int

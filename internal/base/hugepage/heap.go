@@ -26,7 +26,7 @@ type heapRegion interface {
 }
 
 // Heap keeps the start of Go's heap on huge pages. The objects of the commit path lie
-// scattered among garbage, so on small pages most of their uses miss the TLB (journal/heap-on-huge-pages.md).
+// scattered among garbage, so on small pages most of their uses miss the TLB (journal/performance/heap-on-huge-pages.md).
 type Heap struct {
 	region      heapRegion
 	regionBytes int

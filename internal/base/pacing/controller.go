@@ -30,7 +30,7 @@ const (
 // A longer interval adds its own wait to a transaction, and shortens the queues at each of its hops,
 // because a frame costs far more than a request in it. Their sum is least where the two are about
 // equal, so the interval is proportional to the queueing. Without any, a batch leaves at once.
-// See journal/pacing-by-queueing.md.
+// See journal/performance/pacing-by-queueing.md.
 type Controller struct {
 	// FixedInterval replaces the derived interval unless it is zero.
 	FixedInterval time.Duration

@@ -8,7 +8,7 @@ import (
 )
 
 // maxSmallZoneSize is the largest zone of a cluster in which every node can exchange
-// frames with every other at a short interval (journal/few-busy-links.md).
+// frames with every other at a short interval (journal/network/few-busy-links.md).
 const maxSmallZoneSize = 4
 
 // IsLargeCluster reports whether a cluster uses only as many leaseholders and

@@ -64,7 +64,7 @@ type Config struct {
 	// ToleratedStall is added to the lag at which a node or its disk counts as slow, and to the
 	// silence after which a peer is suspected. Promises and leases do not depend on it.
 	// It keeps a busy machine from aborting the transactions of a test that injects no fault. It
-	// is zero elsewhere, because it delays failover (journal/stall-tolerant-test-clusters.md).
+	// is zero elsewhere, because it delays failover (journal/testing/stall-tolerant-test-clusters.md).
 	ToleratedStall time.Duration
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Ranges merge in three steps. observeColdRanges tracks how long each small range has had little load.
 // gatherColdRuns finds runs of adjacent ones, and moves each run into one group. mergeColdRuns then
-// removes the boundaries. journal/range-merges.md has the reasons for these values.
+// removes the boundaries. journal/placement/range-merges.md has the reasons for these values.
 const (
 	// A range is cold with up to 1/coldLoadDivisor of the load at which it would be split.
 	coldLoadDivisor = 8

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Report is the result of a run. docs/chaos.md defines its JSON fields, which
+// Report is the result of a run. docs/reference/chaos.md defines its JSON fields, which
 // scripts depend on.
 type Report struct {
 	Scenario        Scenario `json:"scenario"`

@@ -30,7 +30,7 @@ const (
 	reactionTime = 2 * time.Second
 )
 
-// SlowNodeMetrics are defined in docs/chaos.md.
+// SlowNodeMetrics are defined in docs/reference/chaos.md.
 type SlowNodeMetrics struct {
 	LeaseMoveMS          float64 `json:"lease_move_ms"`
 	ThroughputRecoveryMS float64 `json:"throughput_recovery_ms"`

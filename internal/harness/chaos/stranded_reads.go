@@ -47,7 +47,7 @@ func GetDefaultStrandedReadsConfig() StrandedReadsConfig {
 	return StrandedReadsConfig{StrandedCount: defaults.StrandedCount, ReaderCount: defaults.ReaderCount}
 }
 
-// StrandedReadsReport is the result of MeasureStrandedReads. docs/bench.md defines its JSON fields.
+// StrandedReadsReport is the result of MeasureStrandedReads. docs/reference/bench.md defines its JSON fields.
 type StrandedReadsReport struct {
 	StrandedCount       int      `json:"stranded_count"`
 	ReaderCount         int      `json:"reader_count"`

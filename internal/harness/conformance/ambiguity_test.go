@@ -58,7 +58,7 @@ func checkLostMessage(e environment, call string, isLost func(proto.Message) boo
 	commit := e.runRequest(e.connectThroughProxy(callTimeout, dropOnce), makeCommit(call, makeAdd(e.prefix, "7")))
 	checkDropped()
 	e.checkAppliedOnce(commit.Timestamp)
-	// After a lost response, the Go client reports a balance as unknown (docs/balances.md). The others read it.
+	// After a lost response, the Go client reports a balance as unknown (docs/guide/balances.md). The others read it.
 	if e.subject.name != "go" || !slices.Equal(commit.Balances, []string{"unknown"}) {
 		e.checkEqual("the returned balance", commit.Balances, []string{"7"})
 	}

@@ -75,7 +75,7 @@ func runManualPage(t *testing.T, page string, clusterDirectories ...string) {
 }
 
 func TestTutorialPrintsWhatItShows(t *testing.T) {
-	runManualPage(t, "docs/tutorial.md", "ledger", "copy")
+	runManualPage(t, "docs/guide/tutorial.md", "ledger", "copy")
 }
 
 func TestReadmePrintsWhatItShows(t *testing.T) {

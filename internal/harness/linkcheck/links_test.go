@@ -15,7 +15,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-var rootDirectory = flag.String("root", "../../..", "the tree to check")
+const repositoryRoot = "../../.."
+
+var rootDirectory = flag.String("root", repositoryRoot, "the tree to check")
 
 var (
 	codeBlockPattern  = regexp.MustCompile("(?ms)^ *```.*?^ *```")

@@ -9,7 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// Report is the result of a run. docs/bench.md defines its JSON fields, which
+// Report is the result of a run. docs/reference/bench.md defines its JSON fields, which
 // scripts depend on.
 type Report struct {
 	Config

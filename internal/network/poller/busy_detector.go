@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A loop is busy if it works for more than one part in busyTimeDivisor. Below that, spinning
-	// costs several times the CPU of the work (journal/cost-follows-load.md).
+	// costs several times the CPU of the work (journal/performance/cost-follows-load.md).
 	busyTimeDivisor = 5
 	// busyHysteresis is how long a loop stays busy without work.
 	busyHysteresis = 50 * time.Millisecond

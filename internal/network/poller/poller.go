@@ -42,7 +42,7 @@ type Options struct {
 	// IsShortOfCPU, if set, reports whether the loop's events queue for so long that CPU time matters more than a prompt wake-up.
 	IsShortOfCPU func() bool
 	// PollPeriod is how often a busy Poller that is short of CPU checks for events on a shared core. No event wakes it
-	// then, because Linux tends to queue a thread that a socket wakes behind the sender (journal/two-way-links.md).
+	// then, because Linux tends to queue a thread that a socket wakes behind the sender (journal/network/two-way-links.md).
 	PollPeriod time.Duration
 	// InputDelay is the least time for which the Stream of a delayed Socket holds its input.
 	InputDelay time.Duration

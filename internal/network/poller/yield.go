@@ -7,7 +7,7 @@ import (
 
 // renewTimeSlice yields without the global run queue, from which another thread would
 // often take the goroutine. During a collection it needs that queue, because a mark
-// worker may take the processor. On shared cores, it lowers the median latency by 10% (journal/unproven-mechanisms.md).
+// worker may take the processor. On shared cores, it lowers the median latency by 10% (journal/performance/unproven-mechanisms.md).
 func renewTimeSlice() {
 	if writeBarrier.isEnabled {
 		runtime.Gosched()

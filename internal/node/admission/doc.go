@@ -7,5 +7,5 @@
 //   - overload.go tells lasting overload, which shortens that queue, from a stall, which does not.
 //
 // Commit latency is no input, because it also rises with distance, lock waits and failovers,
-// in which starting less helps nobody. journal/overload-and-deadlines.md has the measurements.
+// in which starting less helps nobody. journal/transactions/overload-and-deadlines.md has the measurements.
 package admission

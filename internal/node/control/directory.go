@@ -24,7 +24,7 @@ const (
 	routeRequestInterval     = 10 * time.Millisecond
 	directoryUpdateTimeout   = 3 * time.Second
 	// transferTimePerByte extends that timeout, because each replica copies a change several
-	// times. A full change of 72 MB takes about 3 s (journal/large-directory-changes.md).
+	// times. A full change of 72 MB takes about 3 s (journal/placement/large-directory-changes.md).
 	transferTimePerByte = 50 * time.Nanosecond
 	// finishIntervalPerRange spaces the changes that end handovers. A change costs
 	// each node about 45 ns per range, so these take at most 2% of a core.

@@ -13,7 +13,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 )
 
-// journal/expiry.md derives and measures this schedule.
+// journal/operations/expiry.md derives and measures this schedule.
 const (
 	// A sweep visits each row about passesPerAge times before it expires.
 	passesPerAge = 10

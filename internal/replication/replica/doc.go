@@ -30,7 +30,7 @@
 //
 // A follower whose entries were dropped installs the leader's state first, and then counts
 // toward the majority while it fetches the rows. The entries that it skipped are a row gap
-// (row_gaps.go). journal/catch-up.md has the argument for these invariants:
+// (row_gaps.go). journal/replication/catch-up.md has the argument for these invariants:
 //
 //   - G1. A replica with row gaps votes, appends and applies like any other, and the rows
 //     that it writes are exact. Its checkpoint has the gaps.

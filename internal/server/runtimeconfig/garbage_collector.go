@@ -13,7 +13,7 @@ import (
 const (
 	// The heap's headroom is what the process allocates between garbage collections. It
 	// lasts for collectionInterval, up to a limit that depends on the memory. Each collection stalls the
-	// event loops for about 10 ms (journal/loop-stalls.md). The runtime forces one after 2 minutes, and
+	// event loops for about 10 ms (journal/performance/loop-stalls.md). The runtime forces one after 2 minutes, and
 	// a longer interval leaves a margin, so that bursts of allocation cause no further one.
 	collectionInterval    = 3 * time.Minute
 	minHeadroomLimitBytes = 96 << 20

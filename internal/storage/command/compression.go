@@ -10,7 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 )
 
-// The leader compresses an entry once, which shortens two messages and three logs (journal/own-compression-paths.md).
+// The leader compresses an entry once, which shortens two messages and three logs (journal/storage/own-compression-paths.md).
 // Compressed commands are the size of an S2 block as a varint, that block, and any padding.
 const (
 	// minCompressedCommandBytes is reached near the peak and by large writes, where the disk is the limit.

@@ -6,7 +6,7 @@
 // Controller halves their share whenever syncs take far longer than usual, and restores it slowly.
 //
 // The postponed work is bounded, and is made up once the disk is fast again.
-// journal/long-run-tail.md has the measurements.
+// journal/performance/long-run-tail.md has the measurements.
 //
 // Any goroutine may call ObserveSync. One goroutine at a time may call UpdateShare. The package reads no clock.
 package congestion

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A filter is built for initialKeysPerWord, and replaced by a larger one at maxKeysPerWord.
-	// The nearer they are, the smaller the filter and the more frequent its builds (journal/key-filter.md).
+	// The nearer they are, the smaller the filter and the more frequent its builds (journal/storage/key-filter.md).
 	initialKeysPerWord = 2.75
 	maxKeysPerWord     = 4
 	// The smallest filter is Options.MemtableBytes divided by this, which holds several flushes.

@@ -90,7 +90,7 @@ func TestIdleStoreReleasesItsSpareMemory(t *testing.T) {
 	})
 }
 
-// The limit is that of docs/storage.md. All parts are small enough for Go's heap, except that a build with cgo has the block cache outside it.
+// The limit is that of docs/design/storage.md. All parts are small enough for Go's heap, except that a build with cgo has the block cache outside it.
 func TestMemoryStaysWithinItsLimitsWhileTheDataGrows(t *testing.T) {
 	const roundCount, keysPerRound, valueBytes, bytesPerTable = 8, 60_000, 100, 32 << 10
 	options := Options{Directory: t.TempDir(), MemtableBytes: 4 << 20, CacheBytes: 2 << 20, KeyFilterBytes: 512 << 10, MergesSynchronously: true}

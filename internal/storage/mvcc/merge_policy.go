@@ -7,7 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/sstwriter"
 )
 
-// journal/rolling-merges.md and journal/middle-tiers-and-partitions.md derive and measure this policy.
+// journal/storage/rolling-merges.md and journal/storage/middle-tiers-and-partitions.md derive and measure this policy.
 const (
 	// A steady state merges a key range once it has minRunsPerTier sorted runs in the upper tier, or in the
 	// lower tier of a small store. The lower tier of a large store can have up to maxRunsPerTier.

@@ -56,7 +56,7 @@ type Options struct {
 	// 0 is one minute. It is part of the format, and the same on all nodes.
 	OutcomePeriod time.Duration
 	// DisablesCompression saves 2 to 3% of a node's CPU. It is off because the disk then gets an eighth
-	// more writes. Set it if the cores are saturated and the disk is not (journal/disk-traffic.md).
+	// more writes. Set it if the cores are saturated and the disk is not (journal/storage/disk-traffic.md).
 	DisablesCompression bool
 	// ForcesPreloads plans every read for a preload, whatever the caches hold. It is
 	// for the simulation, which must not depend on them, and gains a server nothing.
@@ -93,7 +93,7 @@ func (o Options) applyDefaults() Options {
 	return o
 }
 
-// makePebbleOptions returns the tuning that journal/storage-engine.md measures.
+// makePebbleOptions returns the tuning that journal/storage/storage-engine.md measures.
 func makePebbleOptions(options Options, fs vfs.FS, latch *tablefs.Latch) *pebble.Options {
 	result := &pebble.Options{
 		FS:            fs,

@@ -22,7 +22,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/pagecache"
 )
 
-// journal/restart-of-a-large-store.md derives these values.
+// journal/storage/restart-of-a-large-store.md derives these values.
 const (
 	// The filter is saved once the key log has one new hash for each filterBytesPerUnsavedHash of the
 	// filter, and for each bufferBytesPerUnsavedHash of Options.MemtableBytes. A restart adds at most those.

@@ -15,7 +15,7 @@ import (
 //  2. Files that were only partly excised still have it: the input of that merge, or of one that moved
 //     the value earlier. A merge of what remains of such a file removes the file.
 //
-// No key is merged twice while one step waits, so each takes at most one pass over the store (journal/erasure-bound.md).
+// No key is merged twice while one step waits, so each takes at most one pass over the store (journal/storage/erasure-bound.md).
 const (
 	// maxSweepPassDuration raises the rate of a large store above minMergeBytesPerSecond.
 	maxSweepPassDuration = 7 * 24 * time.Hour

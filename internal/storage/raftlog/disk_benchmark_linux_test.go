@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The benchmarks of this file measure the disk without the log's code (journal/disk-traffic.md).
+// The benchmarks of this file measure the disk without the log's code (journal/storage/disk-traffic.md).
 
 const diskRunDuration = 2 * time.Second
 

@@ -32,7 +32,7 @@ const (
 // Coordinator holds the requests of one event loop.
 type Coordinator struct {
 	// MinBlockingLimit raises every blocking limit, also above the cluster's setting. It keeps a stall of a busy machine from aborting
-	// the lock holder of a test. It is zero elsewhere, because a client could then stop all others (journal/one-limit-on-blocking.md).
+	// the lock holder of a test. It is zero elsewhere, because a client could then stop all others (journal/transactions/one-limit-on-blocking.md).
 	MinBlockingLimit time.Duration
 
 	context             *eventloop.Context

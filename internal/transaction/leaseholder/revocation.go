@@ -15,7 +15,7 @@ import (
 // When a transfer is submitted in two zones at once, each submission first locks the keys whose leaseholders are
 // near it. The older one would then wait until the younger one's coordinator has learned of its rejection elsewhere,
 // and need a second round of consensus. Instead, the leaseholder revokes the younger Prepare: it proposes its abort,
-// and the older Prepare follows in the log at once. journal/concurrent-duplicates.md has the argument for these invariants:
+// and the older Prepare follows in the log at once. journal/transactions/concurrent-duplicates.md has the argument for these invariants:
 //
 //   - R1. A Prepare is revoked only if nobody can have learned that it is replicated: its Lock is not applied,
 //     its acknowledgement has not left the leader, and no repeated Prepare or Query awaits a response.

@@ -1,4 +1,4 @@
-"""Transaction IDs that the client builds, which saves a call per batch. docs/api.md has their layout."""
+"""Transaction IDs that the client builds, which saves a call per batch. docs/reference/api.md has their layout."""
 
 import os
 import struct

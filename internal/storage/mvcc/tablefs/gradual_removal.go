@@ -26,7 +26,7 @@ const (
 
 // gradualRemovalFS unlinks a table at once, and then frees its blocks in small steps. A file
 // system that is mounted with discard otherwise stalls the disk for about 10 ms per table,
-// and a merge removes the tables of all runs together (journal/disk-traffic.md).
+// and a merge removes the tables of all runs together (journal/storage/disk-traffic.md).
 type gradualRemovalFS struct {
 	vfs.FS
 	// isSpaceUrgent makes each removal free its blocks at once.
