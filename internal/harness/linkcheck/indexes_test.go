@@ -3,7 +3,6 @@ package linkcheck
 import (
 	"io/fs"
 	"os"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -76,7 +75,7 @@ func findUnmatchedIssues(page string, testFiles map[string]string) (titles []str
 	return titles
 }
 
-// findMissingTests returns the test names that a page under docs/ cites and no file declares.
+// findMissingTests returns the test names that a page outside the journal cites and no file declares.
 func findMissingTests(pages, testFiles map[string]string) (citations []string) {
 	isDeclared := map[string]bool{}
 	for _, content := range testFiles {
@@ -86,8 +85,8 @@ func findMissingTests(pages, testFiles map[string]string) (citations []string) {
 	}
 	for name, content := range pages {
 		for _, match := range testCitationPattern.FindAllStringSubmatch(content, -1) {
-			if strings.HasPrefix(name, "docs/") && !isDeclared[match[1]] {
-				citations = append(citations, path.Base(name)+" -> "+match[1])
+			if !strings.HasPrefix(name, "journal/") && !isDeclared[match[1]] {
+				citations = append(citations, name+" -> "+match[1])
 			}
 		}
 	}
@@ -123,7 +122,7 @@ func TestCheckersFindUnindexedPagesUnmatchedIssuesAndMissingTests(t *testing.T) 
 	}
 	pages, testFiles := readFiles(t, tree, ".md"), readFiles(t, tree, "_test.go")
 	findings := slices.Concat(findUnindexedPages(pages), findUnmatchedIssues(pages[knownIssuesPage], testFiles), findMissingTests(pages, testFiles))
-	expected := []string{"docs/orphan.md", "Fixed", "Unlisted", "orphan.md -> TestRemoved"}
+	expected := []string{"docs/orphan.md", "Fixed", "Unlisted", "docs/orphan.md -> TestRemoved"}
 	if !slices.Equal(findings, expected) {
 		t.Errorf("findings=%q, expected %q", findings, expected)
 	}
