@@ -105,6 +105,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Bulk work yields to commits](backup/bulk-work-yields.md)
 - [Continuous backup, a restore to any timestamp, and a standby](backup/continuous-backup.md)
 - [Commit timestamps through a restore](backup/restore-timestamps.md)
+- [A timestamp names its cluster](backup/timestamps-name-their-cluster.md)
 
 ## Operations
 

@@ -91,7 +91,11 @@ func (n *Node) changeRestoreState(observedVersion, restoreID uint64, isClosed bo
 		if !isClosed && current.Maintenance.RestoreID == 0 {
 			return next, nil
 		}
-		return next, n.advanceClockForRestore(minClusterTime)
+		failure = n.advanceClockForRestore(minClusterTime)
+		if failure == nil {
+			n.clock.Observe(next.Maintenance.HistoryStart)
+		}
+		return next, failure
 	}, haveSameRestoreState, done)
 }
 
@@ -147,7 +151,11 @@ func (n *Node) recheckRead(request *parakvv1.Request, response *parakvv1.Respons
 		failure = newRestoreError(d.Maintenance.RestoreID, request.RestoreId)
 	case chosenTimestamp != 0 && chosenTimestamp < d.Maintenance.HistoryStart:
 		failure = d.NewHistoryExpiredError(chosenTimestamp, n.clock.Peek())
-	default:
+	case chosenTimestamp != 0 && d.Maintenance.GetNodeIDOffset() != 0:
+		// A snapshot or a paged scan that began on the source would combine the rows of two clusters.
+		failure = d.CheckTimestampOrigin("read_timestamp", chosenTimestamp)
+	}
+	if failure == nil {
 		return response
 	}
 	return &parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}}

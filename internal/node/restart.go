@@ -39,7 +39,7 @@ func Open(config Config) (opened *Node, err error) {
 	n := &Node{config: config, environment: config.Environment, id: stored.id}
 	n.run = wire.Run{Incarnation: stored.incarnation, ID: rand.New(rand.NewPCG(config.Seed, uint64(stored.incarnation))).Uint64() | 1}
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
-	n.directory.Store(cached)
+	n.storeDirectory(cached)
 	n.requestBudget, n.memoryBudget = newRequestBudget(), coordinator.NewMemoryBudget()
 	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControlLoop(n, stored, storedDirectory)

@@ -53,7 +53,7 @@ The replay is not read back, unlike the snapshot: that would scan the cluster af
 
 A restored cluster cannot serve the source's positions, because its rows are stored at the restore's own timestamps. Translating them was rejected. `backup changes` prints the
 commits between a consumer's position and the restored timestamp, and the feed's error names that timestamp and the position at which the new feed starts. A position that the source
-issues after the restore has ended is still accepted, and skips commits. Only a cluster ID in the position could detect that, and positions are plain timestamps.
+issues after the restore has ended was at first accepted, and skipped commits. Now [a timestamp names its cluster](timestamps-name-their-cluster.md).
 
 ## Evidence
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
@@ -57,7 +58,7 @@ type creation struct {
 	cluster  *bulk.Cluster
 	store    objectstore.Store
 	manifest storedManifest
-	// newBackupID is used if the store has no backup.
+	// newBackupID is set if the store has no backup.
 	newBackupID ID
 }
 
@@ -67,7 +68,7 @@ func Create(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store,
 	options.ResumeWindow = cmp.Or(options.ResumeWindow, DefaultResumeWindow)
 	options.FileBytes = cmp.Or(options.FileBytes, defaultFileBytes)
 	options.LeaseTimeout = cmp.Or(options.LeaseTimeout, DefaultLeaseTimeout)
-	c := &creation{CreateOptions: options, cluster: cluster, store: store, newBackupID: ID(max(rand.Uint64(), 1))}
+	c := &creation{CreateOptions: options, cluster: cluster, store: store}
 	c.manifest, err = updateManifest(ctx, store, func(manifest *storedManifest) (bool, error) { return c.openManifest(ctx, manifest) })
 	if err != nil {
 		return CreateResult{}, err
@@ -131,8 +132,20 @@ func (c *creation) startBackup(ctx context.Context) (Identity, error) {
 			return Identity{}, fmt.Errorf("the location is not empty: it has file=%q and no %s", name, manifestName)
 		}
 	}
+	c.newBackupID, err = GenerateID(ctx, c.cluster)
+	if err != nil {
+		return Identity{}, err
+	}
 	timestamp, err := ChooseTimestamp(ctx, c.cluster, c.Timestamp)
 	return Identity{BackupID: c.newBackupID, ClusterID: ID(c.cluster.ID), SnapshotTimestamp: timestamp}, err
+}
+
+// GenerateID returns a random ID for a backup of cluster. Its low bits are the node bits of a
+// timestamp of cluster, so that a restored cluster can choose other ones for its own timestamps.
+func GenerateID(ctx context.Context, cluster *bulk.Cluster) (ID, error) {
+	now, err := ChooseTimestamp(ctx, cluster, 0)
+	const nodeMask = 1<<parakvv1.TimestampNodeBits - 1
+	return ID(max(rand.Uint64()&^nodeMask|uint64(now)&nodeMask, 1)), err
 }
 
 // ChooseTimestamp returns the present if requested is zero. It refuses an unreadable timestamp before the store is changed.

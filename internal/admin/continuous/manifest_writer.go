@@ -32,8 +32,6 @@ type manifestWriter struct {
 	failure error
 }
 
-func makeRandomID() backup.ID { return backup.ID(max(rand.Uint64(), 1)) }
-
 // prepareManifest returns the manifest that a run can continue, or a new one that starts at
 // the timestamp start, with the version Absent. It writes nothing.
 func prepareManifest(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store, start client.Timestamp) (*manifest, objectstore.Version, error) {
@@ -77,14 +75,18 @@ func makeFirstManifest(ctx context.Context, cluster *bulk.Cluster, store objects
 			return nil, fmt.Errorf("read the change feed from the start of the backup: %w", err)
 		}
 	}
-	m := &manifest{FormatVersion: formatVersion, BackupID: makeRandomID(), ClusterID: backup.ID(cluster.ID), RecoveryPoint: start, NextSegment: 1, Configuration: *configuration}
+	backupID, err := backup.GenerateID(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	m := &manifest{FormatVersion: formatVersion, BackupID: backupID, ClusterID: backup.ID(cluster.ID), RecoveryPoint: start, NextSegment: 1, Configuration: *configuration}
 	m.addSnapshot()
 	return m, nil
 }
 
 // startRun adds a run to the manifest, which ends the changes of all earlier ones.
 func startRun(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store, start client.Timestamp, onChange func(*manifest)) (*manifestWriter, error) {
-	w := &manifestWriter{store: store, runID: makeRandomID(), onChange: onChange}
+	w := &manifestWriter{store: store, runID: backup.ID(max(rand.Uint64(), 1)), onChange: onChange}
 	for {
 		m, version, err := prepareManifest(ctx, cluster, store, start)
 		if err != nil {

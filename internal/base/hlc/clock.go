@@ -28,8 +28,13 @@ func MakeTimestamp(microseconds uint64, nodeID uint32) Timestamp {
 // Microseconds returns the Unix time of t.
 func (t Timestamp) Microseconds() uint64 { return uint64(t >> nodeBits) }
 
-// NodeID returns the node that issued t.
+// NodeID returns the low bits of t, which include the node ID offset if a clock issued t.
 func (t Timestamp) NodeID() uint32 { return uint32(t & MaxNodeID) }
+
+// GetIssuer returns the node that issued t in a cluster with nodeIDOffset.
+func (t Timestamp) GetIssuer(nodeIDOffset uint32) uint32 {
+	return (t.NodeID() - nodeIDOffset) & MaxNodeID
+}
 
 // Add returns t moved by duration, which may be negative.
 func (t Timestamp) Add(duration time.Duration) Timestamp {
@@ -45,6 +50,7 @@ func (t Timestamp) Sub(other Timestamp) time.Duration {
 // is the monotonic clock plus an offset that Observe raises.
 type Clock struct {
 	nodeID             uint32
+	nodeIDOffset       atomic.Uint32
 	readMonotonic      func() time.Duration
 	offsetMicroseconds atomic.Int64
 	lastMicroseconds   atomic.Int64
@@ -55,6 +61,14 @@ func NewClock(nodeID uint32, readMonotonic func() time.Duration) *Clock {
 	return &Clock{nodeID: nodeID, readMonotonic: readMonotonic}
 }
 
+// SetNodeIDOffset sets what later timestamps add to the node ID. All clocks of a cluster get the same value.
+func (c *Clock) SetNodeIDOffset(offset uint32) { c.nodeIDOffset.Store(offset) }
+
+// GetIssuer returns the node of this clock's cluster that issued timestamp.
+func (c *Clock) GetIssuer(timestamp Timestamp) uint32 {
+	return timestamp.GetIssuer(c.nodeIDOffset.Load())
+}
+
 // Now returns a unique timestamp above all that the clock issued or observed.
 func (c *Clock) Now() Timestamp {
 	physical := c.readMonotonic().Microseconds() + c.offsetMicroseconds.Load()
@@ -62,7 +76,7 @@ func (c *Clock) Now() Timestamp {
 		last := c.lastMicroseconds.Load()
 		next := max(physical, last+1)
 		if c.lastMicroseconds.CompareAndSwap(last, next) {
-			return MakeTimestamp(uint64(next), c.nodeID)
+			return MakeTimestamp(uint64(next), (c.nodeID+c.nodeIDOffset.Load())&MaxNodeID)
 		}
 	}
 }

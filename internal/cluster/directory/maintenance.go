@@ -22,7 +22,7 @@ type Maintenance struct {
 	// the cluster again.
 	EndedRestoreID uint64
 	// HistoryStart is when that restore ended. A read below it is rejected, because
-	// it would return only a part of the backup.
+	// it would return only a part of the backup. Its low bits are GetNodeIDOffset.
 	HistoryStart hlc.Timestamp
 	// RestoreParts belongs to RestoreID, or to EndedRestoreID if that is zero.
 	RestoreParts RestoreParts
@@ -164,7 +164,7 @@ func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestam
 		}
 		// A repeated request must not expire the snapshots that were opened since.
 		if d.Maintenance.RestoreID != 0 {
-			next.Maintenance.HistoryStart = now
+			next.Maintenance.HistoryStart = d.makeHistoryStart(restoreID, now)
 		}
 	case restoreID == d.Maintenance.EndedRestoreID:
 		return nil, newEndedRestoreError(restoreID)

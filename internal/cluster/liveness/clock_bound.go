@@ -31,7 +31,7 @@ func (b ClockBound) GetTimeAbove(timestamp hlc.Timestamp) time.Duration {
 // GetClockBound bounds the clock that has issued stamp before receivedAt, by stamp and by the latest frame of its node.
 // Any goroutine may call it.
 func (t *Tracker) GetClockBound(stamp hlc.Timestamp, receivedAt time.Duration) ClockBound {
-	return max(t.getNodeClockBound(kv.NodeID(stamp.NodeID())), makeClockBound(stamp, receivedAt))
+	return max(t.getNodeClockBound(kv.NodeID(t.config.Clock.GetIssuer(stamp))), makeClockBound(stamp, receivedAt))
 }
 
 func (t *Tracker) getNodeClockBound(node kv.NodeID) ClockBound {

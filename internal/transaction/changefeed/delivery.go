@@ -36,7 +36,7 @@ func (m *Merger) TakeResponses(now time.Duration) []*parakvv1.ReadChangesRespons
 		return nil
 	}
 	m.respondedAt = now
-	heartbeat := &parakvv1.ReadChangesResponse{ResolvedTimestamp: uint64(m.position)}
+	heartbeat := &parakvv1.ReadChangesResponse{ResolvedTimestamp: uint64(m.resumeAfter)}
 	if now-m.advancedAt >= stallTimeout {
 		heartbeat.StallCause = slowest.describeStall()
 	}
@@ -71,8 +71,17 @@ func (m *Merger) mergeThrough(resolved hlc.Timestamp) []*parakvv1.ReadChangesRes
 		}
 	}
 	m.position = resolved
-	builder.response.ResolvedTimestamp = uint64(resolved)
+	m.resumeAfter = max(m.resumeAfter, hlc.Timestamp(builder.transaction.GetCommitTimestamp()), m.roundToOwnTimestamp(resolved))
+	builder.response.ResolvedTimestamp = uint64(m.resumeAfter)
 	return builder.responses
+}
+
+// roundToOwnTimestamp keeps invariant F5. It lowers resolved by at most a microsecond.
+func (m *Merger) roundToOwnTimestamp(resolved hlc.Timestamp) hlc.Timestamp {
+	if resolved == m.options.Until || m.routes.HasIssuerOf(resolved) {
+		return resolved
+	}
+	return resolved - hlc.Timestamp(resolved.GetIssuer(m.routes.Maintenance.GetNodeIDOffset())) + 1
 }
 
 // responseBuilder groups sorted changes into transactions, and those into responses of up to two pieces.

@@ -10,4 +10,6 @@
 //   - F3. Only changes up to the lowest resolved timestamp of all cursors are delivered. Commit
 //     timestamps are unique, so those with one timestamp are one whole transaction.
 //   - F4. A cursor whose generation has changed starts again at the delivered position.
+//   - F5. Each reported position, other than the bounds of the request, has the node bits of this
+//     cluster, so a cluster that is restored from it refuses that position.
 package changefeed

@@ -35,7 +35,9 @@ type Merger struct {
 	routes  *directory.Directory
 	cursors []*cursor
 	// position is the timestamp through which all transactions are delivered.
-	position                hlc.Timestamp
+	position hlc.Timestamp
+	// resumeAfter is the consumer's position. No commit is between it and position.
+	resumeAfter             hlc.Timestamp
 	advancedAt, respondedAt time.Duration
 	failure                 *parakvv1.Error
 	builder                 responseBuilder
@@ -50,7 +52,7 @@ type Read struct {
 
 // NewMerger returns a Merger at the position options.After.
 func NewMerger(options Options, now time.Duration) *Merger {
-	return &Merger{options: options, position: options.After, advancedAt: now, respondedAt: now}
+	return &Merger{options: options, position: options.After, resumeAfter: options.After, advancedAt: now, respondedAt: now}
 }
 
 // GetFailure returns the error that has ended the feed, or nil.
@@ -102,7 +104,7 @@ func (m *Merger) StartReads(routes *directory.Directory, now time.Duration) (rea
 
 // updateRoutes keeps invariants F2 and F4.
 func (m *Merger) updateRoutes(routes *directory.Directory) {
-	m.failure = cmp.Or(m.failure, checkDirectory(routes, m.position))
+	m.failure = cmp.Or(m.failure, checkDirectory(routes, m.position), routes.CheckTimestampOrigin("after_timestamp", m.options.After))
 	byGroup := make([]*cursor, len(routes.Groups))
 	for _, span := range m.options.Spans.ListSpans() {
 		for group := range routes.IterateSpanGroups(span) {

@@ -63,8 +63,8 @@ func parseSpans(requested []*parakvv1.Span) (kv.SpanSet, *parakvv1.Error) {
 	return set, parakvv1.CheckLimit("span_bytes", byteCount, parakvv1.MaxChangeSpanBytes)
 }
 
-// CheckStart reports why a feed cannot start above after at the cluster time now, or returns nil. Each
-// group also checks every read against the rows that it has, so no answer depends on this check.
+// CheckStart reports why a feed cannot start above after at the cluster time now, or returns nil. Each group also
+// checks every read against the rows that it has, and a Merger checks the origin, so no answer depends on this check.
 func CheckStart(d *directory.Directory, after, now hlc.Timestamp, step hlc.Step) *parakvv1.Error {
 	switch failure := checkDirectory(d, after); {
 	case failure != nil:
@@ -74,7 +74,7 @@ func CheckStart(d *directory.Directory, after, now hlc.Timestamp, step hlc.Step)
 	case after > now.Add(maxFutureTime):
 		return parakvv1.NewError(reasonInvalid, "after_timestamp=%d is %v in the future, at cluster_time=%d", after, after.Sub(now), now)
 	}
-	return nil
+	return d.CheckTimestampOrigin("after_timestamp", after)
 }
 
 func checkDirectory(d *directory.Directory, position hlc.Timestamp) *parakvv1.Error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -144,7 +145,9 @@ func (l *Leaseholder) deletePage(cause kv.DeletionCause, page *mvcc.OldRowPage, 
 // proposeDeletions reports whether the Prepare was accepted at once. One that the write budget has
 // delayed may still commit, after an evaluation that looks up the version of each key.
 func (l *Leaseholder) proposeDeletions(cause kv.DeletionCause, writes []kv.Write) (isAccepted bool) {
-	id := kv.TransactionID{Deadline: l.Context.Clock.Now().Add(deletionTimeout), Nonce: l.Context.Random.Uint64()}
+	// An ID has its coordinator's node ID, without the offset that the clock of a restored cluster adds.
+	deadline := hlc.MakeTimestamp(l.Context.Clock.Now().Add(deletionTimeout).Microseconds(), uint32(l.Context.NodeID))
+	id := kv.TransactionID{Deadline: deadline, Nonce: l.Context.Random.Uint64()}
 	prepare := &wire.Prepare{Prepare: command.Prepare{
 		// With its deadline as the priority, the batch yields to every transaction that has begun.
 		Transaction: command.Transaction{ID: id, Incarnation: l.Context.Incarnation, Priority: id.Deadline, RecordKey: writes[0].Key},

@@ -1,0 +1,45 @@
+package directory
+
+import (
+	"testing"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+// restoreCluster returns the directory of a cluster with nodeCount nodes, after the restore of a backup whose ID has sourceBits.
+func restoreCluster(t *testing.T, clusterID uint64, nodeCount int, sourceBits uint32) *Directory {
+	restoreID := uint64(hlc.MakeTimestamp(77, sourceBits))
+	d := &Directory{ClusterID: clusterID, Maintenance: Maintenance{RestoreID: restoreID}}
+	now := hlc.MakeTimestamp(1000, hlc.MaxNodeID)
+	d, failure := d.SetRestore(restoreID, false, now)
+	if failure != nil || d.Maintenance.HistoryStart <= now || !d.HasIssuerOf(d.Maintenance.HistoryStart) {
+		t.Fatalf("failure=%v directory=%+v, expected an own history_start above now=%d", failure, d, now)
+	}
+	d.Nodes = make([]Node, nodeCount)
+	return d
+}
+
+func TestRestoredClusterAndItsSourceShareNoNodeBits(t *testing.T) {
+	const nodeCount = (minSourceDistance-spareNodeIDCount)/2 - 1
+	source := &Directory{Nodes: make([]Node, nodeCount)}
+	for clusterID := range uint64(nodeIDOffsetCount) {
+		sourceOffset := source.Maintenance.GetNodeIDOffset()
+		target := restoreCluster(t, clusterID, nodeCount, sourceOffset+1+uint32(clusterID%2*(nodeCount-1)))
+		for nodeID := range uint32(nodeCount + 2) {
+			ofSource, ofTarget := hlc.MakeTimestamp(2000, sourceOffset+nodeID), hlc.MakeTimestamp(2000, target.Maintenance.GetNodeIDOffset()+nodeID)
+			if !source.HasIssuerOf(ofSource) || !target.HasIssuerOf(ofTarget) || source.HasIssuerOf(ofTarget) || target.HasIssuerOf(ofSource) {
+				t.Fatalf("cluster_id=%d node_id=%d: offsets %d and %d do not separate the clusters", clusterID, nodeID, sourceOffset, target.Maintenance.GetNodeIDOffset())
+			}
+		}
+		source = target
+	}
+}
+
+func TestClusterThatAnEarlierReleaseRestoredKeepsItsNodeIDs(t *testing.T) {
+	for _, nodeBits := range []uint32{0, 1, 60, hlc.MaxNodeID} {
+		m := Maintenance{HistoryStart: hlc.MakeTimestamp(1000, nodeBits)}
+		if offset := m.GetNodeIDOffset(); offset != 0 {
+			t.Errorf("node_bits=%d: offset=%d, expected 0", nodeBits, offset)
+		}
+	}
+}
