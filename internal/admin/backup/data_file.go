@@ -6,13 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
 	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
@@ -32,18 +29,7 @@ const (
 // errDamaged marks the errors that come from the content of a file, not from I/O.
 var errDamaged = errors.New("the file is damaged")
 
-var (
-	checksumTable = crc32.MakeTable(crc32.Castagnoli)
-	// Constant options cannot fail. EncodeAll and DecodeAll are safe for concurrent use.
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20))
-		return encoder
-	})
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderConcurrency(0))
-		return decoder
-	})
-)
+var decompressBlock = NewDecompressor(maxBlockBytes)
 
 func getDataFileName(number int) string { return fmt.Sprintf("rows-%06d.data", number) }
 
@@ -112,7 +98,7 @@ func (w *dataFileWriter) appendBlock(end []byte, isLast bool) {
 
 func appendFrame(buffer, encodedBlock []byte) []byte {
 	start := len(buffer)
-	buffer = getCompressor().EncodeAll(encodedBlock, append(buffer, make([]byte, frameHeaderBytes)...))
+	buffer = AppendCompressed(append(buffer, make([]byte, frameHeaderBytes)...), encodedBlock)
 	writeFrameHeader(buffer[start:])
 	return buffer
 }
@@ -120,7 +106,7 @@ func appendFrame(buffer, encodedBlock []byte) []byte {
 func writeFrameHeader(frame []byte) {
 	payload := frame[frameHeaderBytes:]
 	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
-	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(payload, checksumTable))
+	binary.LittleEndian.PutUint32(frame[4:], ComputeChecksum(payload))
 }
 
 // readDataFile checks a file and visits its blocks. A block is valid only during the visit.
@@ -225,10 +211,10 @@ func (r *dataFileReader) readBlock(b *block) error {
 	if err != nil {
 		return err
 	}
-	if checksum := crc32.Checksum(payload, checksumTable); checksum != expectedChecksum {
+	if checksum := ComputeChecksum(payload); checksum != expectedChecksum {
 		return fmt.Errorf("%w: a block has checksum=%08x, expected %08x", errDamaged, checksum, expectedChecksum)
 	}
-	if r.encoded, err = getDecompressor().DecodeAll(payload, r.encoded[:0]); err != nil {
+	if r.encoded, err = decompressBlock(r.encoded[:0], payload); err != nil {
 		return fmt.Errorf("%w: decompress a block to at most max_block_bytes=%d: %w", errDamaged, maxBlockBytes, err)
 	}
 	if err = codec.Decode(r.encoded, b); err == nil {

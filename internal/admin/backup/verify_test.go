@@ -224,7 +224,7 @@ func FuzzBlocks(f *testing.F) {
 }
 
 func FuzzCompressedBlock(f *testing.F) {
-	f.Add(getCompressor().EncodeAll(codec.Append(nil, makeBlock("", "", true, strings.Repeat("ab", 200), strings.Repeat("bc", 200))), nil))
+	f.Add(AppendCompressed(nil, codec.Append(nil, makeBlock("", "", true, strings.Repeat("ab", 200), strings.Repeat("bc", 200)))))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		frame := append(make([]byte, frameHeaderBytes), payload...)
 		writeFrameHeader(frame)

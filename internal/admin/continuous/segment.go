@@ -5,11 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"sync"
 
 	"github.com/go-json-experiment/json"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
@@ -30,18 +27,7 @@ const (
 	maxChangeCount  = 2 * targetChangeCount
 )
 
-var (
-	checksumTable = crc32.MakeTable(crc32.Castagnoli)
-	// Constant options cannot fail. EncodeAll and DecodeAll are safe for concurrent use.
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20))
-		return encoder
-	})
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxSegmentBytes), zstd.WithDecoderConcurrency(0))
-		return decoder
-	})
-)
+var decompressSegment = backup.NewDecompressor(maxSegmentBytes)
 
 func getSegmentName(number uint64) string { return fmt.Sprintf(segmentNameFormat, number) }
 
@@ -132,9 +118,9 @@ func (d *draft) encodeSegment() []byte {
 func sealSegment(parts ...[]byte) []byte {
 	content := append([]byte(segmentMagic), formatVersion)
 	for _, part := range parts {
-		content = getCompressor().EncodeAll(part, content)
+		content = backup.AppendCompressed(content, part)
 	}
-	return binary.LittleEndian.AppendUint32(content, crc32.Checksum(content, checksumTable))
+	return binary.LittleEndian.AppendUint32(content, backup.ComputeChecksum(content))
 }
 
 // segment is a decoded and valid segment.
@@ -153,10 +139,10 @@ func decodeSegment(content []byte) (*segment, error) {
 		return nil, errors.New("it is not a segment of a parakv backup")
 	case content[len(segmentMagic)] != formatVersion:
 		return nil, fmt.Errorf("it has format_version=%d, expected %d", content[len(segmentMagic)], formatVersion)
-	case crc32.Checksum(content[:end], checksumTable) != binary.LittleEndian.Uint32(content[end:]):
+	case backup.ComputeChecksum(content[:end]) != binary.LittleEndian.Uint32(content[end:]):
 		return nil, fmt.Errorf("its %d bytes do not end with their checksum, so it is truncated or altered", len(content))
 	}
-	body, err := getDecompressor().DecodeAll(content[len(segmentMagic)+1:end], nil)
+	body, err := decompressSegment(nil, content[len(segmentMagic)+1:end])
 	if err != nil {
 		return nil, fmt.Errorf("decompress it to at most max_segment_bytes=%d: %w", maxSegmentBytes, err)
 	}
