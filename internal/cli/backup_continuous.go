@@ -76,12 +76,18 @@ func (f *continuousFlags) runContinuousBackup(command *cobra.Command, flags *bul
 		}
 		summary = next
 	}
-	if err := flags.runWithCluster(command, progress, func(ctx context.Context, cluster *bulk.Cluster) error {
+	err = flags.runWithCluster(command, progress, func(ctx context.Context, cluster *bulk.Cluster) error {
 		return continuous.Archive(ctx, cluster, store, f.options)
-	}); err != nil {
+	})
+	switch {
+	case summary.BackupID == 0 && command.Context().Err() != nil:
+		// A signal is the normal end, also while the command connects or waits for the lease.
+		printSummary(command, flags.dataFlags, summary, "Stopped before the backup had started.")
+	case err != nil:
 		return err
+	default:
+		printSummary(command, flags.dataFlags, summary, "Stopped %s", formatContinuousBackup(summary))
 	}
-	printSummary(command, flags.dataFlags, summary, "Stopped %s", formatContinuousBackup(summary))
 	return nil
 }
 

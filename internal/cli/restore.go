@@ -61,10 +61,14 @@ A continuous backup is restored as of --until, or else as of its recovery point.
 			return err
 		}
 		source, err := replay.openSource(command.Context(), store)
-		if source != nil {
+		switch {
+		case source != nil:
 			err = replay.restoreContinuousBackup(command, flags, source)
-		} else if err == nil {
+		case err == nil:
 			err = restoreSnapshot(command, flags, store, part, *skipSettings)
+		case replay.options.Follows && command.Context().Err() != nil:
+			printSummary(command, flags.dataFlags, continuous.RestoreResult{}, "Stopped before the backup was opened.")
+			return nil
 		}
 		if err != nil {
 			return fmt.Errorf("restore from location=%q: %w", arguments[0], err)

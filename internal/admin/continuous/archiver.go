@@ -64,6 +64,7 @@ type upload struct {
 
 // Archive starts a continuous backup in an empty store, or continues that of the same cluster. It
 // waits out outages of the cluster. Once ctx ends, it stores the changes that it has read, and returns nil.
+// Before the first call of OnChange, the end of ctx is an error.
 func Archive(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store, options ArchiveOptions) error {
 	options.Retention = cmp.Or(options.Retention, DefaultRetention)
 	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, DefaultSnapshotInterval)

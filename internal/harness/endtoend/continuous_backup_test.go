@@ -250,3 +250,26 @@ func TestPromotedStandbyHasWholeTransfersAfterThePrimaryIsKilled(t *testing.T) {
 		t.Errorf("the backup has %d transactions, expected the %d of the feed", len(stored), len(fed))
 	}
 }
+
+func TestSignalBeforeAContinuousBackupOrAFollowerHasStartedIsASuccess(t *testing.T) {
+	primary := startTestCluster(t, 3, 0)
+	endpoints := formatEndpoints(primary.ListNodes()...)
+	runParakv(t, "settings", "set", "--change-retention=1h", endpoints)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	for _, arguments := range [][]string{{"backup", "--continuous"}, {"restore", "--follow"}} {
+		isWaiting := make(chan struct{}, 1)
+		silentStore := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			select {
+			case isWaiting <- struct{}{}:
+			default:
+			}
+			<-request.Context().Done()
+		}))
+		t.Cleanup(silentStore.Close)
+		process := startDaemon(t, append(arguments, "s3://bucket/ledger", "--s3-endpoint="+silentStore.URL, endpoints)...)
+		waitUntil(t, "the command waited for the store", func() bool { return len(isWaiting) > 0 })
+		checkNoError(t, process.Process.Signal(syscall.SIGTERM))
+		process.requireSuccess(t, "Stopped before")
+	}
+}
