@@ -68,7 +68,7 @@ A continuous backup is restored as of --until, or else as of its recovery point.
 			err = restoreSnapshot(command, flags, store, part, *skipSettings)
 		case replay.options.Follows && command.Context().Err() != nil:
 			printSummary(command, flags.dataFlags, continuous.RestoreResult{}, "Stopped before the backup was opened.")
-			return nil
+			err = nil
 		}
 		if err != nil {
 			return fmt.Errorf("restore from location=%q: %w", arguments[0], err)

@@ -1,9 +1,11 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // restoreCluster returns the directory of a cluster with nodeCount nodes, after the restore of a backup whose ID has sourceBits.
@@ -41,5 +43,23 @@ func TestClusterThatAnEarlierReleaseRestoredKeepsItsNodeIDs(t *testing.T) {
 		if offset := m.GetNodeIDOffset(); offset != 0 {
 			t.Errorf("node_bits=%d: offset=%d, expected 0", nodeBits, offset)
 		}
+	}
+}
+
+func TestClustersBeyondTheNodeBitsRefuseEachOthersTimestamps(t *testing.T) {
+	for name, pair := range map[string][2]*Directory{
+		"neither was restored":       {{Nodes: make([]Node, 3)}, {Nodes: make([]Node, 3)}},
+		"two restores of one backup": {restoreCluster(t, 7, 3, 1), restoreCluster(t, 8, 3, 1)},
+		"source with 2,100 node IDs": {{Nodes: make([]Node, 2100)}, restoreCluster(t, 0, 3, 1520)},
+	} {
+		issuer, other := pair[0], pair[1]
+		var violation error
+		for nodeIndex := range uint32(len(issuer.Nodes)) {
+			timestamp := hlc.MakeTimestamp(2000, issuer.Maintenance.GetNodeIDOffset()+nodeIndex+1)
+			if other.CheckTimestampOrigin("after_timestamp", timestamp) == nil {
+				violation = fmt.Errorf("%s: timestamp=%d of the other cluster was accepted", name, timestamp)
+			}
+		}
+		testcheck.ExpectFailure(t, "An unrelated cluster can accept a feed position that has no cluster ID", violation)
 	}
 }
