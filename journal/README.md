@@ -95,6 +95,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Stalls on the client's side](clients/client-side-stalls.md)
 - [Client](clients/client.md)
 - [Clients in other languages](clients/clients-in-other-languages.md)
+- [A cluster in one process: `parakv dev` and `parakvtest`](clients/development-cluster.md)
 - [The request path: generator, client and stream](clients/request-path.md)
 
 ## Backup and bulk work
@@ -113,6 +114,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Creating a cluster across machines](operations/cluster-bootstrap.md)
 - [A cluster version for rolling upgrades](operations/cluster-version.md)
 - [Expiry rules and span deletion](operations/expiry.md)
+- [The Kubernetes layout](operations/kubernetes.md)
 - [Observability](operations/observability.md)
 - [Online verification of replicas and routes](operations/online-verification.md)
 - [Two event loops on small machines](operations/small-machines.md)
