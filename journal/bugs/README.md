@@ -39,6 +39,7 @@ The [design decisions](../README.md) have their own index.
 - [An ID committed after the definite PERMISSION_DENIED](transactions/id-commits-after-permission-denied.md)
 - [IDs that differed only in their incarnation shared an outcome](transactions/ids-that-differ-in-their-incarnation-share-an-outcome.md)
 - [One late wall clock shortened the retention](transactions/late-wall-clock-shortens-retention.md)
+- [A forwarded commit was ambiguous without lost contact](transactions/forwarded-commit-is-ambiguous-with-contact.md)
 - [A limited scan failed on a range beyond its page](transactions/limited-scan-fails-on-range-beyond-its-page.md)
 - [A scan with a limit of 1 fetched a large row from each of 256 ranges](transactions/limited-scan-fetches-a-row-of-each-range.md)
 - [A limited scan for update followed a moving first row](transactions/limited-scan-for-update-follows-a-moving-head.md)
@@ -87,6 +88,7 @@ The [design decisions](../README.md) have their own index.
 - [Waiting batches kept a node from reading their lock holder's commit](transactions/waiting-batches-block-the-commit-of-their-lock-holder.md)
 - [The waiting Prepares of one transaction took quadratic time](transactions/waiting-prepares-take-quadratic-time.md)
 - [A write landed past its deadline on a lagging clock](transactions/write-lands-past-deadline-on-lagging-clock.md)
+- [A wide scan was slow without a fault](transactions/wide-scan-is-slow-without-a-fault.md)
 
 ## Replication
 

@@ -109,16 +109,7 @@ Seed 12026 at 083598c left the system group with two replicas for a minute. The 
 on a host that had since joined under a new ID. The host exited for good, so the new ID was lost, and the 5-minute repair delay
 exceeded the minute allowed for convergence. The product was right. Such a host now restarts with an empty disk.
 
-## A final audit that outlasts its history
+## Tests that were pinned to seeds
 
-Seed 50000199 of fcc3ead4 times out in the final audit, with no wrong answer. Its history retention is 431 ms, and the audit's scan of all keys takes about 520 ms, so each attempt gets `HISTORY_EXPIRED`.
-In its trace the scan reads one range after another, 6,400 bytes at a time, behind a batch interval of 8 ms. Whether the bulk lane made that scan slower was not measured. The audit could hold its history,
-as a backup does. That changes a fault test, so it needs a review, and was not done.
-
-Seed 50000657 fails in the same way, with a retention of 222 ms. In seed 50001638, one page of a scan of all keys takes 1.08 s without a fault; that run was not traced further.
-
-## An ambiguous result with contact
-
-In seed 50000934, node 2 forwards a commit with a timeout of 136 ms to node 3, while a loop of node 1 stalls for 331 ms. At the timeout, node 2 asks the record for the outcome. It does not
-get an abort, and only an abort would be definite for a forwarded request, so it answers `AMBIGUOUS`. Node 3's response arrives 3.5 ms later. The forwarder could keep waiting
-for a reachable coordinator after such an answer. That was not tried.
+Two expected failures once ran seeds 50000934 and 50001638. Any change to a node could make them pass or fail differently, so scripts replaced them, with the fixes of
+[the ambiguous commit](../bugs/transactions/forwarded-commit-is-ambiguous-with-contact.md) and [the slow scan](../bugs/transactions/wide-scan-is-slow-without-a-fault.md).

@@ -30,6 +30,8 @@ type page struct {
 	isEnding    bool
 	// largestRowBytes is the size of the largest row that a result had no room for.
 	largestRowBytes int
+	// expectedRangeBytes follows the sizes of the latest ranges.
+	expectedRangeBytes int
 	// isLimitFinal is set if a page that reaches maxRowCount needs no token.
 	isLimitFinal bool
 	// checksFreshness asks the groups for commits above timestamp. newerTimestamp is zero, or above those.

@@ -54,6 +54,10 @@ func (r *reader) tryReserve() bool {
 func (r *reader) grantReservation() {
 	r.needsReservation, r.hasReservation = false, true
 	r.reservationCount++
+	// The read yields to commits from now on, so none may wait for its admission slot. If too many requests wait, it keeps the slot.
+	if limiter, isLimited := r.caller.(WaitLimiter); isLimited {
+		limiter.AdmitWait()
+	}
 }
 
 // waitForReservation calls done unless the read ends first. It gives up after half of the remaining time.

@@ -33,6 +33,8 @@ type reader struct {
 	// caller is nil unless the read is a client's Get or Scan outside a transaction. isBackground is that request's mark.
 	caller       Caller
 	isBackground bool
+	// clientTimeout is the timeout of that request, or zero.
+	clientTimeout time.Duration
 	// needsReservation is set while such a read has no reservation of memory, and hasReservation while it has one.
 	needsReservation, hasReservation, hasEnded bool
 	flow                                       router.BulkFlow

@@ -17,6 +17,10 @@ const (
 	shareFactor     = 4
 	maxWindowGrowth = 16
 	maxWindowSize   = 512
+	// A window that exceeds the bulk lane requests rangeSlackFactor times the expected size of each range, and at least
+	// 1/maxLaneRangeCount of the lane. Smaller limits would truncate a whole window of ranges that follow empty ones.
+	rangeSlackFactor  = 2
+	maxLaneRangeCount = 16
 
 	// A page ends early once it has passed keys without a visible row for maxSkipDuration, or
 	// for 1/skipTimeoutDivisor of its remaining time. A fresh page may be read three times.
@@ -24,17 +28,30 @@ const (
 	skipTimeoutDivisor = 4
 	// Any page ends early after 1/endTimeoutDivisor of its remaining time.
 	endTimeoutDivisor = 3
+	// Waits and repeated reads restart that time. Outside a transaction, a page ends at the latest
+	// after lastEndPercent of its timeout, which leaves time to read after the longest wait for a reservation.
+	lastEndPercent = 60
 )
 
-func (p *page) startTimers(now, deadline time.Duration) {
+func (p *page) startTimers(r *reader) {
+	now, deadline := r.context.Now, r.deadline
 	p.skipDeadline = now + min(maxSkipDuration, (deadline-now)/skipTimeoutDivisor)
-	p.endDeadline = now + (deadline-now)/endTimeoutDivisor
+	p.endDeadline = min(now+(deadline-now)/endTimeoutDivisor, deadline-r.clientTimeout*(100-lastEndPercent)/100)
 }
 
 // isSmall reports whether the page's next window, of rangeCount ranges, stays outside the bulk lane.
 func (p *page) isSmall(rangeCount, smallBytes int) bool {
 	hasFewRanges := rangeCount == 1 || (rangeCount <= maxWindowGrowth && p.maxRowCount <= maxShareKeyCount)
 	return hasFewRanges && p.byteCount < smallBytes && p.largestRowBytes <= smallBytes
+}
+
+// observeRange takes a result with a limit of maxBytes. The estimate rises at once and falls
+// slowly, because the rest of a truncated range costs a round trip that overlaps with no other.
+func (p *page) observeRange(byteCount, maxBytes int, isTruncated bool) {
+	if isTruncated {
+		byteCount = min(2*maxBytes, pageBytes)
+	}
+	p.expectedRangeBytes = max(byteCount, (3*p.expectedRangeBytes+byteCount)/4)
 }
 
 // estimateWindowSize returns the number of ranges that fill the rest of the page,

@@ -21,8 +21,10 @@ type scanWindow struct {
 	// isBulk is set if the calls use the bulk lane.
 	isBulk bool
 	// ranges are in the order of the scan.
-	ranges                        []windowRange
-	consumedCount                 int
+	ranges                      []windowRange
+	startedCount, consumedCount int
+	// pendingBytes is the sum of the byte limits of the calls that have no result yet.
+	pendingBytes                  int
 	initialRowCount, initialBytes int
 	done                          func()
 }
@@ -44,14 +46,14 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		return
 	}
 	if p.skipDeadline == 0 {
-		p.startTimers(r.context.Now, r.deadline)
+		p.startTimers(r)
 	}
 	w.ranges = make([]windowRange, min(windowSize, w.endIndex-w.firstIndex))
 	w.isBulk = r.isBackground || !p.isSmall(len(w.ranges), r.context.GetSmallResultBytes())
 	if w.isBulk && !r.tryReserve() {
 		r.waitForReservation(func(isReserved bool) {
 			if isReserved {
-				p.startTimers(r.context.Now, r.deadline)
+				p.startTimers(r)
 				r.fillPage(p, remaining, windowSize, done)
 			} else {
 				w.endOverloadedPage()
@@ -60,8 +62,14 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 		return
 	}
 	r.restart = func() { r.fillPage(p, w.remaining, windowSize, done) }
-	for position := range w.ranges {
-		w.startCall(position)
+	w.startCalls()
+}
+
+// startCalls requests no more than the lane holds, so that the limit of each call follows the results before it.
+func (w *scanWindow) startCalls() {
+	for w.startedCount < len(w.ranges) && (!w.isBulk || w.pendingBytes < w.router.GetLaneBytes()) {
+		w.startCall(w.startedCount)
+		w.startedCount++
 	}
 }
 
@@ -75,8 +83,10 @@ func (w *scanWindow) getRangeIndex(position int) int {
 // chooseResultBytes returns the limit of a range's result, and its credit or nil.
 func (w *scanWindow) chooseResultBytes(position int) (int, *router.Credit) {
 	p, rangeCount := w.page, len(w.ranges)
-	if position == w.consumedCount {
-		rangeCount = 1 // The page needs the next range whatever the others have.
+	// The page needs the first range, and the rest of a truncated one, whatever the others have.
+	isNeeded := position == 0 || position < w.startedCount
+	if isNeeded {
+		rangeCount = 1
 	}
 	freeBytes := pageBytes - p.byteCount
 	if !w.isBulk && (len(w.ranges) > 1 || !w.router.HasSpareCredit()) {
@@ -85,10 +95,11 @@ func (w *scanWindow) chooseResultBytes(position int) (int, *router.Credit) {
 	}
 	maxBytes := w.router.GetBulkResultBytes()
 	if w.isBulk {
-		maxBytes = w.router.GetBulkScanBytes()
+		// Credit that a small range leaves unused would keep the next ones from being read in parallel.
+		maxBytes = min(w.router.GetBulkScanBytes(), max(w.router.GetLaneBytes()/min(rangeCount, maxLaneRangeCount), rangeSlackFactor*p.expectedRangeBytes))
 	}
 	byteCount := max(min(freeBytes, freeBytes*shareFactor/rangeCount, maxBytes), 1)
-	if position == w.consumedCount {
+	if isNeeded {
 		// One whole row per range could total hundreds of pages, so only this one may exceed its share.
 		byteCount = max(byteCount, p.largestRowBytes)
 	}
@@ -105,7 +116,9 @@ func (w *scanWindow) startCall(position int) {
 		SkipMicroseconds: uint32(max(p.skipDeadline-w.context.Now, 0).Microseconds()), RemainingSpan: shortenBounds(w.remaining, span),
 	}
 	group, state := w.directory.Ranges[index].Group, &w.ranges[position]
+	w.pendingBytes += maxBytes
 	*state = windowRange{call: w.sendRequest(group, request, credit, func(response wire.Message) {
+		w.pendingBytes -= maxBytes
 		switch response := response.(type) {
 		case *router.Moved:
 			w.restartRead()
@@ -113,7 +126,7 @@ func (w *scanWindow) startCall(position int) {
 		case *router.Shed:
 			state.isShed = true
 		case *wire.ScanResult:
-			w.receiveResult(state, response)
+			w.receiveResult(state, response, maxBytes)
 		default:
 			state.failure = w.newReadError(group, response)
 		}
@@ -121,11 +134,12 @@ func (w *scanWindow) startCall(position int) {
 	})}
 }
 
-func (w *scanWindow) receiveResult(state *windowRange, result *wire.ScanResult) {
+func (w *scanWindow) receiveResult(state *windowRange, result *wire.ScanResult, maxBytes int) {
 	byteCount := 0
 	for index := range result.Rows {
 		byteCount += result.Rows[index].CountBytes()
 	}
+	w.page.observeRange(byteCount, maxBytes, result.Truncated)
 	w.chargeResult(w.isBulk, len(result.Rows), byteCount)
 	if w.holdRows(byteCount) {
 		state.result = result
@@ -145,7 +159,10 @@ func (w *scanWindow) consumeResults() {
 		case state.isShed:
 			w.endOverloadedPage()
 			return
-		case state.result == nil || !w.consumeResult(state.result):
+		case state.result == nil:
+			w.startCalls()
+			return
+		case !w.consumeResult(state.result):
 			return
 		}
 	}

@@ -32,6 +32,7 @@ func (c *Coordinator) newStandaloneReader(deadline time.Duration, caller Caller)
 func (c *Coordinator) newClientReader(request *parakvv1.Request, deadline time.Duration, caller Caller) *reader {
 	r := c.newStandaloneReader(deadline, caller)
 	r.caller, r.isBackground, r.needsReservation = caller, request.IsBackground, true
+	r.clientTimeout = GetTimeout(request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
 	return r
 }
 

@@ -128,19 +128,20 @@ func (r *Router) GetBulkScanBytes() int {
 	return r.context.Bulk.ShrinkUnit(r.context.Now, lanePieceCount*r.context.PieceBytes, lanePieceCount*resultShrinkDivisor)
 }
 
-func (r *Router) getLaneBytes() int {
+// GetLaneBytes returns the credit of the loop.
+func (r *Router) GetLaneBytes() int {
 	return r.context.Bulk.ShrinkUnit(r.context.Now, lanePieceCount*r.context.PieceBytes, laneShrinkDivisor)
 }
 
 // HasSpareCredit reports whether a read of unknown size may take credit, which saves a round trip if its result is large.
 func (r *Router) HasSpareCredit() bool {
-	return len(r.lane.queue) == 0 && r.lane.heldBytes < r.getLaneBytes()/2 && r.context.Bulk.GetDueTime(bulkshare.Background) <= r.context.Now
+	return len(r.lane.queue) == 0 && r.lane.heldBytes < r.GetLaneBytes()/2 && r.context.Bulk.GetDueTime(bulkshare.Background) <= r.context.Now
 }
 
 // getCreditTime returns when the next call of a flow can get credit, unless a result frees some first.
 func (r *Router) getCreditTime(class flowClass) time.Duration {
 	switch {
-	case r.lane.heldBytes >= r.getLaneBytes():
+	case r.lane.heldBytes >= r.GetLaneBytes():
 		return math.MaxInt64
 	case class != flowBackground:
 		return 0

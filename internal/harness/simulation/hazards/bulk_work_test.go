@@ -147,3 +147,41 @@ func TestScanOverMoreEmptyRangesThanItsTimeoutPermitsMakesProgress(t *testing.T)
 		requireBelow(s, "min_empty_page_count", 0, emptyPageCount)
 	}
 }
+
+func TestCommitDoesNotWaitForTheAdmissionSlotsOfLargeScans(t *testing.T) {
+	const maxActiveRequests = 3
+	s := startScriptWith(t, simulation.Config{PieceBytes: smallPieceBytes, MaxActiveRequests: maxActiveRequests, ShardCount: 1})
+	s.commitBatch(makePuts(carol+"/row", 1000, pieceValue)...)
+	s.waitUntilConverged()
+	results := s.holdMessages(messages{class: func(body wire.Message) bool {
+		scan, isScan := body.(*wire.Scan)
+		return isScan && scan.IsBackground
+	}})
+	var scans []call
+	for range maxActiveRequests {
+		scans = append(scans, s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol + "/row")}))
+	}
+	scans[0].requirePending()
+	transfer := s.submitBatch(s.observer, makeTransfer(10)...)
+	transfer.requireCommit()
+	requireBelow(s, "latency", transfer.Completed-transfer.Submitted, quietPeriod)
+	results.releaseMessages()
+	for _, scan := range scans {
+		scan.awaitSuccess()
+	}
+}
+
+// The page is read twice: as a fresh read of one range, and at a snapshot once it needs a token.
+func TestPageThatStartsLateEndsLongBeforeItsTimeout(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	s := startScriptWith(t, simulation.Config{PieceBytes: 400, ShardCount: 1})
+	s.commitBatch(makePuts(carol+"/row", 200, largestValue[:4000])...)
+	s.waitUntilConverged()
+	s.observer.StallShard(0, timeout/2)
+	request := &parakvv1.ScanRequest{Span: makePrefixSpan(carol + "/row")}
+	scan := s.submitRequest(s.observer, &parakvv1.Request{Body: &parakvv1.Request_Scan{Scan: request}, TimeoutMicroseconds: uint64(timeout.Microseconds())})
+	page := scan.awaitPage()
+	requireBelow(s, "min_row_count", 0, len(page.Rows))
+	requireBelow(s, "min_token_bytes", 0, len(page.NextPageToken))
+	requireBelow(s, "latency", scan.Completed-scan.Submitted, timeout*7/10)
+}

@@ -67,6 +67,66 @@ func TestLostResponseOfAForwardedCommitIsAmbiguous(t *testing.T) {
 	s.requireBalances(90, 110)
 }
 
+const forwardedTimeout = 300 * time.Millisecond
+
+// submitForwardedTransfer returns at the instant at which the coordinator responds, and holds that response.
+func (s *script) submitForwardedTransfer() (*transaction, *capture) {
+	responses := s.holdMessages(messages{class: forwardedResponses})
+	transfer := s.createTransaction(s.coordinator, alice, forwardedTimeout)
+	transfer.host = s.rival
+	transfer.submitBatch(makeTransfer(10)...)
+	responses.awaitMessage()
+	return transfer, responses
+}
+
+func TestForwardedCommitIsDefiniteIfItsResponseFollowsItsDeadline(t *testing.T) {
+	s := startScript(t)
+	transfer, responses := s.submitForwardedTransfer()
+	s.runFor(forwardedTimeout)
+	transfer.requirePending()
+	responses.releaseMessages()
+	transfer.requireCommit()
+}
+
+func TestForwardedCommitIsDefiniteIfItsCoordinatorLearnsOfItAfterItsDeadline(t *testing.T) {
+	s := startScript(t)
+	replies := s.holdMessages(messages{class: matchKinds(wire.KindPrepareResult, wire.KindBatchResult, wire.KindOutcome), to: s.coordinator})
+	decisions := s.holdMessages(messages{class: decisions, from: s.coordinator})
+	requests := s.recordMessages(messages{class: forwardedRequests})
+	transfer := s.createTransaction(s.coordinator, alice, forwardedTimeout)
+	transfer.host = s.rival
+	transfer.submitBatch(makeTransfer(10)...)
+	s.awaitLockCount(bob, 1)
+	transfer.queryOutcome().requireOutcome(outcomeCommitted)
+	s.runFor(forwardedTimeout)
+	transfer.requirePending()
+	requireBelow(s, "min_request_count", 1, requests.countMessages())
+	replies.releaseMessages()
+	decisions.releaseMessages()
+	transfer.requireCommit()
+	s.requireBalances(90, 110)
+}
+
+func TestForwardedCommitEndsSoonAfterItsDeadlineIfNoResponseCanFollow(t *testing.T) {
+	for name, loseResponse := range map[string]func(*script, *capture){
+		"lost response": func(_ *script, responses *capture) { responses.dropMessages() },
+		"crash": func(s *script, responses *capture) {
+			s.runFor(forwardedTimeout + quietPeriod)
+			crashHosts(s.coordinator)
+			responses.dropMessages()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			transfer, responses := s.submitForwardedTransfer()
+			loseResponse(s, responses)
+			transfer.requireError(reasonAmbiguous)
+			requireBelow(s, "latency", transfer.Completed-transfer.Submitted, forwardedTimeout+time.Second)
+			s.requireBalances(90, 110)
+		})
+	}
+}
+
 func TestBatchWithTheIDOfAFailedNodeGetsAPromptDefiniteError(t *testing.T) {
 	for name, injectFault := range map[string]func(*script){
 		"crash": func(s *script) { crashHosts(s.coordinator) },

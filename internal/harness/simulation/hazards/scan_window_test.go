@@ -8,6 +8,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -128,5 +129,19 @@ func TestScanReturnsAnOmittedRowAfterItsHandover(t *testing.T) {
 			results.releaseMessages()
 			s.requireScannedRows(firstPage, s.submitScan, 0, reverse, puts)
 		})
+	}
+}
+
+// The lane has 16 pieces, and each range one row of an eighth of a piece.
+func TestScanReadsSmallRangesInParallelIfItsWindowExceedsTheLane(t *testing.T) {
+	const pieceBytes, minRangesPerRoundTrip = 1000, 8
+	s := startScriptWith(t, simulation.Config{PieceBytes: pieceBytes})
+	puts := s.writeWindowRows([]int{pieceBytes / 8})
+	for _, reverse := range []bool{false, true} {
+		scan := s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol), Reverse: reverse})
+		s.requireScannedRows(scan, s.submitScan, 0, reverse, puts)
+		requireEqual(s, "row_count of the first page", len(scan.awaitPage().Rows), len(puts))
+		roundTripCount := int((scan.Completed - scan.Submitted) / (2 * s.cluster.Network.ZoneDelay))
+		requireBelow(s, "round_trip_count", roundTripCount, windowRangeCount/minRangesPerRoundTrip)
 	}
 }
