@@ -123,6 +123,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 
 - [Benchmark method](performance/benchmark-method.md)
 - [Benchmarks before the rebuild of the commit path](performance/benchmarks-before-the-rebuild.md)
+- [Benchmarks up to v0.1.0](performance/benchmarks-up-to-v0.1.0.md)
 - [Measurements of the rebuilt commit path](performance/commit-path-measurements.md)
 - [Cost that follows the load](performance/cost-follows-load.md)
 - [The cost of the fixes after dec039d](performance/cost-of-the-fixes-after-dec039d.md)

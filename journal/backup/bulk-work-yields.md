@@ -32,7 +32,7 @@ bulk reads could take as long as the rest of each batch.
 
 ## Measured
 
-[docs/benchmarks.md](../../docs/benchmarks.md#bulk-work) has the p99 at 50,000 transfers/s. The share and the chunks were measured only together, in single runs on a contended host,
+[The benchmarks](../performance/benchmarks-up-to-v0.1.0.md#bulk-work) have the p99 at 50,000 transfers/s. The share and the chunks were measured only together, in single runs on a contended host,
 and not three times each. Four scans no longer raise the p50, but the p99 was still 1.9 times the plain one, and 1.7 times with the feed.
 
 **Why `--mixed` is slow.** The guess was that reads occupy the loops. The stages of its p99 say otherwise:

@@ -20,7 +20,7 @@ a health check every 100 ms, and 750 ms of silence cancels its calls. A false su
 reports a draining or isolated node. gRPC's keepalive was not tried: it knows neither state. There is no discovery.
 
 **IDs are built in the client.** The first version (340d6cd2) called `CreateTransactionId` before each batch, which was thinner by about 40 lines per language. Three alternating runs,
-with the method of docs/benchmarks.md, in transfers/s:
+with the method of [benchmarks-up-to-v0.1.0.md](../performance/benchmarks-up-to-v0.1.0.md), in transfers/s:
 
 | Client | IDs | 32 callers | 256 callers | p50 of one caller, ms |
 |---|---|---|---|---|

@@ -119,7 +119,7 @@ And an early change of the groups' numbering broke dozens of scripted tests that
 
 ## Result
 
-[The benchmarks](../../docs/benchmarks.md#separate-machines) have the figures of 594ba7e. What remains:
+[The benchmarks](../performance/benchmarks-up-to-v0.1.0.md#separate-machines) have the figures of 594ba7e. What remains:
 
 - The p50 on 60 machines is 6 ms above the skeleton's, and the p99 only 2 to 11, because the hosts' noise dominates both tails.
 - The peak is bound by packets. Connections in both directions would save about a third of them.

@@ -63,7 +63,7 @@ segments instead: they are removed, not recycled, once a checkpoint covers them.
 
 ## Measurements
 
-docs/benchmarks.md has the figures from two shared cores: 8% more CPU per transfer, which is about 25 µs per key. A `delete-span` costs 6 µs per row and ten visits 4.5 µs, so over half of it is
+[benchmarks-up-to-v0.1.0.md](../performance/benchmarks-up-to-v0.1.0.md) has the figures from two shared cores: 8% more CPU per transfer, which is about 25 µs per key. A `delete-span` costs 6 µs per row and ten visits 4.5 µs, so over half of it is
 unexplained; the merges that a retention of 6 s causes are the suspect. The transfers' p99 rose in each pair, from 44 to 84 ms to 99 to 205 ms, on cores that were three quarters busy with the nodes alone.
 In a run of 14 minutes at 4,000 transfers/s on three nodes, a store had 410 to 720 MB and a node 690 to 800 MB of memory. The cores were saturated and 1% of the transfers timed out. Its final check found no violation, and 19.2 million expired rows.
 

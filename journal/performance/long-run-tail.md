@@ -34,7 +34,7 @@ have made up for it, and never fall more than 40 s behind. So no work is saved, 
 | Version | Result |
 |---|---|
 | Each sync weighted by its duration, and one slow interval of 50 ms suffices. Deferred work is made up only by the growth of the debt | **Failed**, in two runs with about 1 stolen core. Single pauses held the share at 0.14 to 0.46 on a fast disk, which used up the deferral. The slow phase then met merges at their highest rate, with 452 to 499 MiB/s |
-| The plain mean, three slow intervals in a row, and an explicit catch-up | Kept. Its figures are in [docs/benchmarks.md](../../docs/benchmarks.md#the-main-job) |
+| The plain mean, three slow intervals in a row, and an explicit catch-up | Kept. Its figures are in [the benchmarks](benchmarks-up-to-v0.1.0.md#the-main-job) |
 
 ## Background work yields its core
 

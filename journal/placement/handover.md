@@ -79,7 +79,7 @@ only for the one-entry commit, which the model then gained.
 
 ## Costs
 
-[The benchmarks](../../docs/benchmarks.md#handover) have the figures. A commit that arrives as a freeze starts takes 6.5
+[The benchmarks](../performance/benchmarks-up-to-v0.1.0.md#handover) have the figures. A commit that arrives as a freeze starts takes 6.5
 round trips instead of 1. Two could be saved, and neither was tried: the source could reroute as soon as it hears the
 decision, before its Unfreeze commits, and placement could give both groups the same leaseholder.
 

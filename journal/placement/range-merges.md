@@ -46,7 +46,7 @@ In the model, time-ordered keys with expiry kept 9 nodes between 100 and 150 ran
 
 ## Real processes
 
-docs/benchmarks.md has two runs of 20 minutes with expiry. Both used one or three cores of a busy machine, so their latencies mean nothing.
+[benchmarks-up-to-v0.1.0.md](../performance/benchmarks-up-to-v0.1.0.md) has two runs of 20 minutes with expiry. Both used one or three cores of a busy machine, so their latencies mean nothing.
 
 - The first overloaded its cores. Its writer of time-ordered rows commits one batch at a time, so it wrote little and caused only 24 merges. Its range count rose by about ten between minutes 10 and 15, and then stayed within 86 to 89.
   The likely cause is that a range of random keys splits at a peak of its garbage, and never gets small enough to merge. That was not traced.

@@ -19,5 +19,5 @@ The read must not turn a commit into a failure. It ends after 500 ms, or early e
 Waiting for the whole timeout would have held every transfer of an account behind one undecidable add.
 
 **Evidence.** With R at 2.6 ms and 10,000 transfers/s on one account, the p50 rose by 2.2 to 2.5 ms and the p99 by 2.1 to 3.6 ms, with no unknown balance
-([figures](../../docs/benchmarks.md#change-feed-and-returned-balances)). At 50,000/s the p50 rose by about 3 ms and the p99 by 4.5 to 9 ms. The simulation compares each
+([figures](../performance/benchmarks-up-to-v0.1.0.md#change-feed-and-returned-balances)). At 50,000/s the p50 rose by about 3 ms and the p99 by 4.5 to 9 ms. The simulation compares each
 balance with the serial order, and accepts an unknown one only after a fault, with a short timeout, or beside interactive clients.
