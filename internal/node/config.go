@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -59,6 +60,8 @@ type Config struct {
 	// RetainedLogBytes bounds the entries kept in memory for lagging followers.
 	RetainedLogBytes   int
 	SnapshotChunkBytes int
+	// BudgetScale applies to unanswered requests, unfinished transactions and the rows of reads.
+	BudgetScale budget.Scale
 	// PieceKeyCount and DeltaBudgetCount are as in leaseholder.Services.
 	PieceKeyCount, DeltaBudgetCount int
 	// PieceBytes replaces eventloop.DefaultPieceBytes unless it is zero.

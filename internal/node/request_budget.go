@@ -13,8 +13,8 @@ const (
 )
 
 // newRequestBudget returns the budget of the requests that are submitted and have no response.
-func newRequestBudget() *budget.Budget {
-	return &budget.Budget{Limits: budget.Limits{SmallBytes: 512 << 20, LargeBytes: 256 << 20}}
+func newRequestBudget(scale budget.Scale) *budget.Budget {
+	return &budget.Budget{Limits: budget.Limits{SmallBytes: scale.ReduceBytes(512 << 20), LargeBytes: scale.ReduceBytes(256 << 20)}}
 }
 
 // estimateRequestBytes returns what a request counts against that budget.

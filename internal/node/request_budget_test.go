@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 )
 
 func TestLargeRequestsCauseNoRejectionOfASmallOne(t *testing.T) {
-	requests, value := newRequestBudget(), make([]byte, parakvv1.MaxValueBytes)
+	requests, value := newRequestBudget(budget.Scale{}), make([]byte, parakvv1.MaxValueBytes)
 	submitPut := func(valueBytes int) *parakvv1.Error {
 		batch := &parakvv1.CommitBatchRequest{Operations: []*parakvv1.Operation{{Value: value[:valueBytes]}}}
 		request := &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}

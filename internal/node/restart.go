@@ -40,7 +40,7 @@ func Open(config Config) (opened *Node, err error) {
 	n.run = wire.Run{Incarnation: stored.incarnation, ID: rand.New(rand.NewPCG(config.Seed, uint64(stored.incarnation))).Uint64() | 1}
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.storeDirectory(cached)
-	n.requestBudget, n.memoryBudget = newRequestBudget(), coordinator.NewMemoryBudget()
+	n.requestBudget, n.memoryBudget = newRequestBudget(config.BudgetScale), coordinator.NewMemoryBudget(config.BudgetScale)
 	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControlLoop(n, stored, storedDirectory)
 	for index := range config.ShardCount {

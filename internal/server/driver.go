@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
@@ -96,6 +97,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			OnDataLoss:     d.cancel,
 
 			CheckpointLogBytes: config.CheckpointLogBytes,
+			BudgetScale:        budget.MakeScale(config.MemoryBytes),
 			DeltaBudgetCount:   config.planMemory().deltaBudgetCount,
 			RetainedLogBytes:   config.planMemory().retainedLogBytes,
 			BatchInterval:      config.BatchInterval,

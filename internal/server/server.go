@@ -17,6 +17,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/base/affinity"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/network/transport"
@@ -144,6 +145,7 @@ func (s *Server) Run(ctx context.Context) error {
 	drainingCtx, closeStreams := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeStreams()
 	s.frontend = &frontend.Frontend{Draining: drainingCtx, GetBackend: s.getBackend, Logger: s.config.Logger, Metrics: s.metrics}
+	s.frontend.SetBudgetScale(budget.MakeScale(s.config.MemoryBytes))
 	statusPool := &adminclient.Pool{Credentials: s.credentials}
 	defer statusPool.Close()
 	grpcServer := s.newGRPCServer(statusPool)

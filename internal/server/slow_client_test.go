@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
 // These are the limits of docs/guide/security.md.
@@ -92,7 +93,10 @@ func TestIncompleteMessagesAreBoundedAcrossConnections(t *testing.T) {
 }
 
 func TestUnreadResponsesAreBoundedAcrossCalls(t *testing.T) {
-	cluster := startDedicatedCluster(t)
+	checkUnreadResponseLimit(t, startDedicatedCluster(t), shedBufferedBytes)
+}
+
+func checkUnreadResponseLimit(t *testing.T, cluster *servertest.Cluster, maxUnreadBytes int) {
 	node, key := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
 	node.commitPuts(makePut(key("a"), strings.Repeat("v", parakvv1.MaxValueBytes)), makePut(key("b"), "small"))
 	stalled, err := grpc.NewClient(cluster.Endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
@@ -100,8 +104,8 @@ func TestUnreadResponsesAreBoundedAcrossCalls(t *testing.T) {
 	defer stalled.Close()
 	request := &parakvv1.GetRequest{Keys: [][]byte{key("a")}}
 	for unreadBytes := 0; ; unreadBytes += parakvv1.MaxValueBytes {
-		if unreadBytes > shedBufferedBytes {
-			t.Fatalf("the node holds unread_bytes=%d, expected at most %d", unreadBytes, shedBufferedBytes)
+		if unreadBytes > maxUnreadBytes {
+			t.Fatalf("the node holds unread_bytes=%d, expected at most %d", unreadBytes, maxUnreadBytes)
 		}
 		call, err := stalled.NewStream(t.Context(), &grpc.StreamDesc{}, parakvv1.KeyValue_Get_FullMethodName)
 		requireNoError(t, err)

@@ -29,7 +29,7 @@ const (
 	// SmallTransactionBytes is the size up to which a transaction has precedence,
 	// so that large ones cannot displace transfers.
 	SmallTransactionBytes = 4 << 10
-	// CoordinatorBudgetBytes is for the unfinished large transactions of one node.
+	// CoordinatorBudgetBytes is for the unfinished large transactions of one node. A node with little memory lowers it.
 	CoordinatorBudgetBytes = 128 << 20
 	// GroupLockBudgetBytes is for the unresolved Prepares of one group, which are
 	// most of its checkpoint and of the state in its snapshot.

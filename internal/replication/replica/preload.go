@@ -64,6 +64,8 @@ func (h *Host) planReads(preload *mvcc.Preload, request wire.Message, state *gro
 		if request.Fresh {
 			at = hlc.MaxTimestamp
 		}
+		// A result ends with a piece, and the coordinator then sends the remaining keys again.
+		preload.MaxRowBytes = h.context.PieceBytes
 		for _, key := range request.Keys {
 			h.session.PlanGet(preload, key, at)
 		}

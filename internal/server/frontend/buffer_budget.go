@@ -12,18 +12,33 @@ import (
 )
 
 const (
-	// Above shedBufferedBytes, large reads are rejected, and connections are closed after evictionTimeout
-	// without progress. Above maxBufferedBytes, connections are closed in any case.
-	shedBufferedBytes = 192 << 20
-	maxBufferedBytes  = 384 << 20
-	evictionTimeout   = 5 * time.Second
+	// fullUploadBytes and minUploadBytes bound bufferLimits.getMaxUploadBytes.
+	fullUploadBytes = 128 << 20
+	minUploadBytes  = 2 * parakvv1.MaxMessageBytes
+	evictionTimeout = 5 * time.Second
 	// evictionInterval spaces the searches for a stalled connection that find none.
 	evictionInterval = 100 * time.Millisecond
 )
 
+// bufferLimits has the limits of an uploadLimiter and a bufferBudget.
+type bufferLimits struct{ scale budget.Scale }
+
+// getMaxUploadBytes is below getShedBytes. A client interleaves the messages of its calls, so none of a burst may be
+// complete before nearly all have arrived, and steps wait behind an earlier one. Neither is a slow client.
+func (l bufferLimits) getMaxUploadBytes() int {
+	return max(l.scale.ReduceBytes(fullUploadBytes), minUploadBytes)
+}
+
+// getShedBytes is the usage above which large reads are rejected, and connections are closed after evictionTimeout without progress.
+func (l bufferLimits) getShedBytes() int64 { return int64(l.getMaxUploadBytes()) * 3 / 2 }
+
+// getMaxBytes is the usage above which connections are closed in any case.
+func (l bufferLimits) getMaxBytes() int64 { return 2 * l.getShedBytes() }
+
 // bufferBudget bounds the memory whose release depends on a client: requests that
 // are not submitted yet, and responses that are not sent yet. The zero value is ready.
 type bufferBudget struct {
+	limits       bufferLimits
 	usedBytes    atomic.Int64
 	nextSearchAt atomic.Int64
 
@@ -60,22 +75,22 @@ func (b *bufferBudget) admitRows(responseBytes int) *parakvv1.Error {
 	if budget.IsSmall(responseBytes) {
 		return nil
 	}
-	if b.evictConnections(); b.usedBytes.Load() <= shedBufferedBytes {
+	if b.evictConnections(); b.usedBytes.Load() <= b.limits.getShedBytes() {
 		return nil
 	}
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the node's clients send or receive too slowly: buffered_bytes=%d exceeds %d", b.usedBytes.Load(), shedBufferedBytes)
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the node's clients send or receive too slowly: buffered_bytes=%d exceeds %d", b.usedBytes.Load(), b.limits.getShedBytes())
 }
 
 // evictConnections closes the connections that have held the most for the longest.
 func (b *bufferBudget) evictConnections() {
-	if usedBytes := b.usedBytes.Load(); usedBytes <= shedBufferedBytes || (usedBytes <= maxBufferedBytes && int64(poller.ReadClock()) < b.nextSearchAt.Load()) {
+	if usedBytes := b.usedBytes.Load(); usedBytes <= b.limits.getShedBytes() || (usedBytes <= b.limits.getMaxBytes() && int64(poller.ReadClock()) < b.nextSearchAt.Load()) {
 		return
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for usedBytes := b.usedBytes.Load(); usedBytes > shedBufferedBytes; usedBytes = b.usedBytes.Load() {
+	for usedBytes := b.usedBytes.Load(); usedBytes > b.limits.getShedBytes(); usedBytes = b.usedBytes.Load() {
 		minStallTime := evictionTimeout
-		if usedBytes > maxBufferedBytes {
+		if usedBytes > b.limits.getMaxBytes() {
 			minStallTime = 0
 		}
 		evicted := b.findCostliestAccount(minStallTime)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
 	"github.com/lemonfield-pay/parakv/internal/node"
@@ -25,6 +26,11 @@ type Frontend struct {
 
 	buffers bufferBudget
 	uploads uploadLimiter
+}
+
+// SetBudgetScale reduces the memory for the input and output of clients. It must precede the first connection.
+func (f *Frontend) SetBudgetScale(scale budget.Scale) {
+	f.buffers.limits, f.uploads.limits = bufferLimits{scale}, bufferLimits{scale}
 }
 
 func (f *Frontend) openBufferAccount(remoteAddress net.Addr, closeConnection func(cause error)) *bufferAccount {

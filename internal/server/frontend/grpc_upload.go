@@ -6,26 +6,33 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/network/poller"
 )
 
-// A client interleaves the messages of its calls, so none of a burst may be complete before nearly all have arrived, and
-// steps wait behind an earlier one. Neither is a slow client, so maxUploadBytes is below shedBufferedBytes.
-const maxUploadBytes = 128 << 20
+// uploadRefusedError is the status of a refused call. It lacks a definite code, because the
+// node cannot tell whether another request has the same transaction ID.
+type uploadRefusedError struct{ failure *parakvv1.Error }
 
-func newUploadRefusal() *parakvv1.Error {
-	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
-		"the request was not executed, because the node's unread messages exceed max_upload_bytes=%d", maxUploadBytes)
+func (e uploadRefusedError) Error() string { return e.GRPCStatus().String() }
+
+// GRPCStatus is the interface of status.FromError.
+func (e uploadRefusedError) GRPCStatus() *status.Status {
+	return status.Convert(buildStatus(codes.ResourceExhausted, e.failure))
 }
 
-// errUploadRefused lacks a definite code, because the node cannot tell whether another request has the same transaction ID.
-var errUploadRefused = buildStatus(codes.ResourceExhausted, newUploadRefusal())
+func (l *uploadLimiter) newRefusal() *parakvv1.Error {
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
+		"the request was not executed, because the node's unread messages exceed max_upload_bytes=%d", l.limits.getMaxUploadBytes())
+}
 
 // uploadLimiter bounds the undecoded input of unary and Transact calls by refusing single calls. The zero value is ready.
 type uploadLimiter struct {
+	limits bufferLimits
+
 	mutex     sync.Mutex
 	usedBytes int
 	// progressTimes has each large upload, with the time at which it became large or had a message decoded.
@@ -76,7 +83,7 @@ func (u *upload) recordSize(previousBytes, byteCount int) {
 		l.progressTimes[u] = poller.ReadClock()
 	}
 	l.usedBytes += byteCount - u.countedBytes
-	for u.countedBytes = byteCount; l.usedBytes > maxUploadBytes; {
+	for u.countedBytes = byteCount; l.usedBytes > l.limits.getMaxUploadBytes(); {
 		refused := l.chooseRefusedUpload(u)
 		l.removeUpload(refused)
 		refused.refuse()
@@ -101,7 +108,7 @@ func (l *uploadLimiter) removeUpload(u *upload) {
 	u.countedBytes = 0
 }
 
-// receiveUnlessRefused leaves receive running if it returns errUploadRefused. The handler must then return without using message.
+// receiveUnlessRefused leaves receive running if it returns an uploadRefusedError. The handler must then return without using message.
 func receiveUnlessRefused(ctx context.Context, receive func(any) error, message any) error {
 	received := make(chan error, 1)
 	go func() { received <- receive(message) }()
@@ -109,6 +116,6 @@ func receiveUnlessRefused(ctx context.Context, receive func(any) error, message 
 	case err := <-received:
 		return err
 	case <-getUpload(ctx).refusal.Done():
-		return errUploadRefused
+		return uploadRefusedError{getUpload(ctx).limiter.newRefusal()}
 	}
 }

@@ -60,14 +60,15 @@ func findTransactionID(message decodableMessage, encoded []byte) (transactionID 
 func (s *keyValueService) receiveWithinLimits(ctx context.Context, receive func(any) error, message any) error {
 	denial, _ := ctx.Value(denialKey{}).(*parakvv1.Error)
 	limited := limitedMessage{message: message, rejection: denial}
-	if err := receiveUnlessRefused(ctx, receive, &limited); errors.Is(err, errUploadRefused) || limited.rejection == nil {
+	err := receiveUnlessRefused(ctx, receive, &limited)
+	if _, isRefused := errors.AsType[uploadRefusedError](err); isRefused || limited.rejection == nil {
 		return err
 	}
 	if len(limited.transactionID) == 0 {
 		return ConvertError(limited.rejection)
 	}
 	batch := &parakvv1.CommitBatchRequest{TransactionId: limited.transactionID}
-	_, err := s.submitRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}, limited.rejection)
+	_, err = s.submitRequest(ctx, &parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: batch}}, limited.rejection)
 	return err
 }
 

@@ -44,7 +44,8 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	step.Begin = cmp.Or(step.Begin, &parakvv1.BeginTransaction{})
 	step.Begin.SendsHeartbeats = false // Transact has no frames without a step.
 	defer b.rollBackTransaction(transactionID)
-	defer context.AfterFunc(getUpload(stream.Context()).refusal, func() { b.abortTransaction(transactionID, newUploadRefusal()) })()
+	input := getUpload(stream.Context())
+	defer context.AfterFunc(input.refusal, func() { b.abortTransaction(transactionID, input.limiter.newRefusal()) })()
 
 	reader := s.startStepReader(stream, counter)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
@@ -65,8 +66,9 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 		if err != nil || isFinal {
 			return err
 		}
-		if step, stepCount, err = reader.takeSteps(); errors.Is(err, errUploadRefused) {
-			return ConvertError(newUploadRefusal())
+		step, stepCount, err = reader.takeSteps()
+		if refused, isRefused := errors.AsType[uploadRefusedError](err); isRefused {
+			return ConvertError(refused.failure)
 		} else if err != nil {
 			return ignoreEOF(err)
 		}

@@ -2,6 +2,7 @@ package runtimeconfig
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -61,7 +62,7 @@ func (s *heapSizer) observeHeap(allocatedBytes, liveBytes int64) (hasChanged boo
 	return hasChanged
 }
 
-// SizeHeap adapts the garbage collector of the whole process to its allocation rate, until
+// SizeHeap adapts the garbage collector of the whole process to its allocation rate and to memoryBytes, until
 // ctx ends. It leaves the choice to the operator if GOGC or GOMEMLIMIT is set.
 func SizeHeap(ctx context.Context, memoryBytes uint64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
@@ -75,5 +76,6 @@ func SizeHeap(ctx context.Context, memoryBytes uint64) {
 		if metrics.Read(samples); sizer.observeHeap(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())) {
 			debug.SetGCPercent(int(sizer.gcPercent))
 		}
+		debug.SetMemoryLimit(measureMemoryUsage().computeRuntimeLimit(int64(min(memoryBytes, math.MaxInt64))))
 	}
 }

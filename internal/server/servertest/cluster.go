@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/inprocess"
 )
@@ -35,6 +36,8 @@ func Start(options Options) (*Cluster, error) {
 	configure := options.Configure
 	options.Configure = func(index int, config *server.Config) {
 		config.EnableFaultInjection = true
+		// The budgets of requests do not depend on the machine.
+		config.MemoryBytes = budget.FullMemoryBytes
 		// A lock holder outlasts any stall of the machine. A test of the blocking limit resets this in Configure.
 		config.MinBlockingLimit = time.Hour
 		if configure != nil {

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,8 @@ type Preload struct {
 	// ShouldCancel may be set. Run calls it before it copies a value from a table, and ends if it returns true.
 	ShouldCancel func(valueBytes int) bool
 	isCancelled  bool
+	// MaxRowBytes is the size of the rows above which Run reads no further key; 0 is parakvv1.MaxReadBytes.
+	MaxRowBytes int
 
 	store *Store
 	// keys are Pebble keys of versions.
@@ -135,7 +138,7 @@ func (p *Preload) Run() {
 	defer session.Close()
 	p.rows, p.flushGeneration = make(map[string]rowcodec.Row, len(p.keys)), p.store.flushGeneration.Load()
 	session.recording = p
-	for index := 0; index < len(p.keys) && !p.isCancelled && p.rowBytes <= parakvv1.MaxReadBytes; index++ {
+	for index := 0; index < len(p.keys) && !p.isCancelled && p.rowBytes <= cmp.Or(p.MaxRowBytes, parakvv1.MaxReadBytes); index++ {
 		if index%maxPrefetchedKeyCount == 0 {
 			p.store.prefetchVersions(p.keys[index+1 : min(index+maxPrefetchedKeyCount, len(p.keys))])
 		}

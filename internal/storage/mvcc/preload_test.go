@@ -120,6 +120,16 @@ func TestPreloadOutlastsAMergeButNotAFlush(t *testing.T) {
 	requireEqual(t, "timestamp", session.Get(key, hlc.MaxTimestamp).Timestamp, 2)
 }
 
+func TestPreloadEndsAtMaxRowBytes(t *testing.T) {
+	_, session, _ := openColdStore(t, 1, 100)
+	preload := &Preload{MaxRowBytes: 10_000}
+	for index := range 100 {
+		session.PlanGet(preload, makeNumberedKey(index), hlc.MaxTimestamp)
+	}
+	preload.Run()
+	requireEqual(t, "row_count", len(preload.rows), 10)
+}
+
 func TestValidationOfKeysInMemoryNeedsNoPreload(t *testing.T) {
 	_, session, _ := openColdStore(t, 1, 100)
 	session.Put(makeNumberedKey(1), makeVersion(2, "buffered"))

@@ -34,6 +34,8 @@ type Coordinator struct {
 	// MinBlockingLimit raises every blocking limit, also above the cluster's setting. It keeps a stall of a busy machine from aborting
 	// the lock holder of a test. It is zero elsewhere, because a client could then stop all others (journal/transactions/one-limit-on-blocking.md).
 	MinBlockingLimit time.Duration
+	// BudgetScale applies to the rows of reads outside transactions.
+	BudgetScale budget.Scale
 
 	context             *eventloop.Context
 	router              *router.Router

@@ -12,8 +12,8 @@ import (
 
 // NewMemoryBudget returns the budget of a node's unfinished large transactions, which its
 // coordinators share. Small transactions are bounded by their count.
-func NewMemoryBudget() *budget.Budget {
-	return &budget.Budget{Limits: budget.Limits{SmallBytes: budget.Unlimited, LargeBytes: limits.CoordinatorBudgetBytes}}
+func NewMemoryBudget(scale budget.Scale) *budget.Budget {
+	return &budget.Budget{Limits: budget.Limits{SmallBytes: budget.Unlimited, LargeBytes: scale.ReduceBytes(limits.CoordinatorBudgetBytes)}}
 }
 
 // memoryUsage is the size of one transaction.

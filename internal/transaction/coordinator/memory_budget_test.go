@@ -7,6 +7,7 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop/eventlooptest"
 	"github.com/lemonfield-pay/parakv/internal/transaction/recovery"
@@ -15,7 +16,7 @@ import (
 
 func TestCommitAboveTheLockLimitSendsNothing(t *testing.T) {
 	loop := eventlooptest.New(t)
-	callRouter, memoryBudget := router.New(loop.Context), NewMemoryBudget()
+	callRouter, memoryBudget := router.New(loop.Context), NewMemoryBudget(budget.Scale{})
 	c := New(loop.Context, callRouter, recovery.NewResolver(loop.Context, callRouter), 1, memoryBudget)
 	id := parakvv1.TransactionID{ClusterID: 1, NodeID: 1, DeadlineMicroseconds: loop.Clock.Now().Add(time.Minute).Microseconds()}.Encode()
 	var failure *parakvv1.Error

@@ -14,11 +14,16 @@ import (
 // A Get or Scan outside a transaction reserves memory for its largest possible response before it reads
 // beyond a small result. So an excess of reads waits with few rows, and none is discarded after it was read.
 
-// maxHeldReadBytes bounds the rows of one event loop's reads outside transactions.
-const maxHeldReadBytes = 128 << 20
+const (
+	fullHeldReadBytes = 128 << 20
+	// minHeldReadBytes has two reservations, so that one slow read does not stop all others.
+	minHeldReadBytes = 2 * parakvv1.MaxReadBytes
+)
 
-// A read that waits for a lock gives up its reservation, so the rows that it has count too.
-var heldReadLimits = budget.Limits{SmallBytes: budget.Unlimited, LargeBytes: maxHeldReadBytes}
+// getMaxHeldReadBytes bounds the rows of one event loop's reads outside transactions.
+func (c *Coordinator) getMaxHeldReadBytes() int {
+	return max(c.BudgetScale.ReduceBytes(fullHeldReadBytes), minHeldReadBytes)
+}
 
 // readBudget is the state of one Coordinator.
 type readBudget struct {
@@ -35,8 +40,8 @@ type waitingRead struct {
 	done      func(isReserved bool)
 }
 
-func (b *readBudget) canReserve() bool {
-	return (b.reservationCount+1)*parakvv1.MaxReadBytes <= maxHeldReadBytes
+func (c *Coordinator) canReserve() bool {
+	return (c.reservationCount+1)*parakvv1.MaxReadBytes <= c.getMaxHeldReadBytes()
 }
 
 func newReadOverloadError() *parakvv1.Error {
@@ -117,7 +122,8 @@ func (r *reader) holdRows(byteCount int) bool {
 	byteCount = min(byteCount, parakvv1.MaxReadBytes-r.heldBytes)
 	r.heldBytes += byteCount
 	r.heldReadBytes += byteCount
-	if r.heldReadBytes <= heldReadLimits.GetLimit(r.heldBytes) || (r.hasReservation && r.heldReadBytes <= 2*maxHeldReadBytes) {
+	// A read that waits for a lock gives up its reservation, so the rows that it has count too.
+	if budget.IsSmall(r.heldBytes) || r.heldReadBytes <= r.getMaxHeldReadBytes() || (r.hasReservation && r.heldReadBytes <= 2*r.getMaxHeldReadBytes()) {
 		return true
 	}
 	r.context.Metrics.Count(metrics.RequestShed)
