@@ -22,7 +22,7 @@ const (
 
 var progressKey = []byte("\xffprogress")
 
-// restoreRun restores a random continuous backup under the faults and layout changes of a seed. Several processes
+// restoreRun restores a random continuous backup under the faults, layout changes and upgrade of a seed. Several processes
 // follow the protocol of package continuous at once, and pause at random, so that their requests arrive in later rounds and stages.
 type restoreRun struct {
 	*run
@@ -65,7 +65,10 @@ func (r *restoreRun) executeRestore() error {
 			r.runningCount--
 		})
 	}
-	duration := r.scenario.roundDuration
+	duration, hasUpgrade := r.scenario.roundDuration, r.operatorRandom.sampleChance(upgradeChance)
+	if hasUpgrade {
+		r.scheduleUpgrade()
+	}
 	r.injector.injectFaults(duration)
 	r.changer.changeLayout(duration)
 	if err := c.RunFor(duration); err != nil {
@@ -73,6 +76,12 @@ func (r *restoreRun) executeRestore() error {
 	}
 	if err := r.finishRound(dataLossNone); err != nil {
 		return err
+	}
+	if hasUpgrade {
+		// Without clients, the round can end at the instant of healing, when a node without replicas still suspects its peers.
+		if err := errors.Join(c.RunFor(recoveryPeriod), r.completeUpgrade()); err != nil {
+			return fmt.Errorf("upgrade: %w", err)
+		}
 	}
 	if err := c.RunUntil(3*clientTimeout, func() bool { return r.runningCount == 0 }); err != nil {
 		return fmt.Errorf("finish the replay: %w", err)

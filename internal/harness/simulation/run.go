@@ -91,7 +91,7 @@ func (r *run) executePhases() error {
 	if err := r.runClient(clientTimeout, (*client).openAccounts); err != nil {
 		return fmt.Errorf("open accounts: %w", err)
 	}
-	if r.operatorRandom.sampleChance(0.3) {
+	if r.operatorRandom.sampleChance(upgradeChance) {
 		if err := r.executeUpgradeRound(); err != nil {
 			return fmt.Errorf("upgrade: %w", err)
 		}

@@ -57,9 +57,21 @@ func (h *Host) upgradeFormerMember(rejection error) bool {
 	return true
 }
 
-// executeUpgradeRound runs a round of load and faults, in which the hosts change between both releases,
-// and finalizations meet crashes, missing nodes and downgrades. It then completes the upgrade.
+// upgradeChance is the share of seeds with an upgrade.
+const upgradeChance = 0.3
+
+// executeUpgradeRound runs an upgrade during a round of load and faults, and then completes it.
 func (r *run) executeUpgradeRound() error {
+	r.scheduleUpgrade()
+	if err := r.executeRound(dataLossNone); err != nil {
+		return err
+	}
+	return r.completeUpgrade()
+}
+
+// scheduleUpgrade lets the hosts change between both releases during the next
+// round, and finalizations meet crashes, missing nodes and downgrades.
+func (r *run) scheduleUpgrade() {
 	c, random := r.cluster, r.operatorRandom
 	// schedule runs step at a random time between two fractions of the round.
 	schedule := func(earliest, latest float64, step func()) {
@@ -74,10 +86,6 @@ func (r *run) executeUpgradeRound() error {
 	for range random.sampleInteger(1, 5) {
 		schedule(0.4, 0.9, r.disturbFinalization)
 	}
-	if err := r.executeRound(dataLossNone); err != nil {
-		return err
-	}
-	return r.completeUpgrade()
 }
 
 // changeRelease restarts a running host that has the other release.
