@@ -87,6 +87,8 @@ type Config struct {
 	ReadDiskUsage func() (vfs.DiskUsage, error)
 	// ReadThreadTime is as in replica.Config.
 	ReadThreadTime func() time.Duration
+	// SleepInBackground blocks a background task for a duration, or until the node stops. With nil, copies of replicas ignore the disk's congestion.
+	SleepInBackground func(time.Duration)
 	// SpanSizes measures the ranges. Nil selects Store.
 	SpanSizes rangestatistics.Store
 	// OnDataLoss is called once if a peer proves that the disk was rolled back, or

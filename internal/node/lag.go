@@ -101,6 +101,13 @@ func (c *controlLoop) sampleLagIfDue() {
 	}
 }
 
+// waitForCopy is replica.Config.WaitForCopy.
+func (n *Node) waitForCopy(byteCount int) {
+	if wait := n.diskCongestion.ReserveCopyBytes(n.environment.ReadMonotonic(), byteCount); wait > 0 && n.config.SleepInBackground != nil {
+		n.config.SleepInBackground(wait)
+	}
+}
+
 func (c *controlLoop) sampleSyncDuration() {
 	duration := time.Duration(c.node.lastSyncDuration.Load())
 	switch hasChanged, hasSlowDisk := c.node.liveness.ObserveSync(c.context.Now, duration, c.node.getBusyLag()); {

@@ -97,6 +97,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			OnDataLoss:     d.cancel,
 
 			CheckpointLogBytes: config.CheckpointLogBytes,
+			SleepInBackground:  func(duration time.Duration) { d.sleep(duration) },
 			BudgetScale:        budget.MakeScale(config.MemoryBytes),
 			DeltaBudgetCount:   config.planMemory().deltaBudgetCount,
 			RetainedLogBytes:   config.planMemory().retainedLogBytes,

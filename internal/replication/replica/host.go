@@ -34,6 +34,8 @@ type Config struct {
 	GetLoopDelay func() time.Duration
 	// ReadThreadTime returns the CPU time of the calling thread. With nil, a replay never pauses.
 	ReadThreadTime func() time.Duration
+	// WaitForCopy delays a background task that reads or writes byteCount bytes for a stream of rows, while the disk is congested.
+	WaitForCopy func(byteCount int)
 	// IsAssigned reports whether the node runs a group on this Host.
 	IsAssigned func(group *directory.Group) bool
 	// OnReadConfirmed receives the requests of HandleFreshRead that may now be passed to Handle.

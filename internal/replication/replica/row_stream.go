@@ -75,7 +75,12 @@ func (r *Replica) importRows(source *rowSource, data []byte, sourceIndex uint64)
 	source.isImporting = true
 	var end []byte
 	var err error
-	r.context.RunInBackground(func() { end, err = importer.Run() }, func() {
+	byteCount := len(data)
+	importChunk := func() {
+		r.host.config.WaitForCopy(byteCount)
+		end, err = importer.Run()
+	}
+	r.context.RunInBackground(importChunk, func() {
 		source.isImporting = false
 		if failure, hasFailed := errors.AsType[*mvcc.StorageError](err); hasFailed {
 			panic(failure)

@@ -297,7 +297,11 @@ func (s *snapshotSender) readRows(targetBytes int) {
 	data := bufferpool.GrowLarge(s.chunk.Data[:0], targetBytes+targetBytes/8)
 	var isDone bool
 	var err error
-	s.readInBackground(func() { data, isDone, err = s.exporter.ReadChunk(data, targetBytes) }, func(duration time.Duration) {
+	exportChunk := func() {
+		data, isDone, err = s.exporter.ReadChunk(data, targetBytes)
+		s.replica.host.config.WaitForCopy(len(data))
+	}
+	s.readInBackground(exportChunk, func(duration time.Duration) {
 		if err != nil {
 			panic(&mvcc.StorageError{Cause: err})
 		}

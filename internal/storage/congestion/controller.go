@@ -36,6 +36,8 @@ type Controller struct {
 	// reduction is 0 on a fast disk, and approaches 1 on a congested one.
 	reduction       float64
 	deferralSeconds float64
+
+	copies copyLimit
 }
 
 // ObserveSync takes the duration of a finished sync of the log.
@@ -53,6 +55,7 @@ func (c *Controller) UpdateShare(now time.Duration) float64 {
 	} else {
 		c.slowIntervalCount = 0
 	}
+	c.copies.updateLimit(seconds, c.slowIntervalCount >= minSlowCopyIntervalCount)
 	if c.slowIntervalCount >= minSlowIntervalCount {
 		c.reduction = (1 + c.reduction) / 2
 	} else {

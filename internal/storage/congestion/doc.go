@@ -8,5 +8,7 @@
 // The postponed work is bounded, and is made up once the disk is fast again.
 // journal/performance/long-run-tail.md has the measurements.
 //
-// Any goroutine may call ObserveSync. One goroutine at a time may call UpdateShare. The package reads no clock.
+// Copies of replicas have no normal rate. Their limit follows the same signal (copy_limit.go), and nothing is made up.
+//
+// Any goroutine may call ObserveSync and ReserveCopyBytes. One goroutine at a time may call UpdateShare. The package reads no clock.
 package congestion

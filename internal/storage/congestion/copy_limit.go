@@ -1,0 +1,61 @@
+package congestion
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// minCopyBytesPerSecond bounds how long a group lacks a replica, whatever slows the disk: 100 GB take 25 minutes.
+	minCopyBytesPerSecond = 64 << 20
+	// The limit doubles per copyDoublingTime, up to maxCopyRateFactor times the recent rate.
+	copyDoublingTime  = time.Second
+	maxCopyRateFactor = 2
+	// copyRateTimeConstant smooths the rate, because chunks arrive in bursts.
+	copyRateTimeConstant = 500 * time.Millisecond
+	// minSlowCopyIntervalCount is below minSlowIntervalCount, because a copy recovers its rate sooner than merges do.
+	minSlowCopyIntervalCount = 2
+	// maxCopyWait is far below the timeouts of a stream.
+	maxCopyWait = time.Second
+	// copyBurst covers late timers, and the round trips in which no stream has a chunk.
+	copyBurst = 20 * time.Millisecond
+)
+
+// copyLimit is the rate of the chunks that a node reads and writes for copies of replicas.
+type copyLimit struct {
+	mutex sync.Mutex
+	// extraBytesPerSecond is the limit above minCopyBytesPerSecond.
+	extraBytesPerSecond float64
+	// reservedBytes are those since the last updateLimit, and recentBytesPerSecond is their moving mean.
+	reservedBytes        int
+	recentBytesPerSecond float64
+	nextChunkAt          time.Duration
+}
+
+// ReserveCopyBytes returns how long a chunk of byteCount must wait, given the time of UpdateShare. Any goroutine may call it.
+func (c *Controller) ReserveCopyBytes(now time.Duration, byteCount int) (wait time.Duration) {
+	l := &c.copies
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	startAt := min(max(l.nextChunkAt, now-copyBurst), now+maxCopyWait)
+	l.nextChunkAt = startAt + time.Duration(float64(byteCount)/(minCopyBytesPerSecond+l.extraBytesPerSecond)*float64(time.Second))
+	l.reservedBytes += byteCount
+	return max(startAt-now, 0)
+}
+
+// updateLimit halves the limit on a congested disk, and otherwise raises it while copies use it.
+func (l *copyLimit) updateLimit(intervalSeconds float64, isCongested bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	timeConstant := copyRateTimeConstant.Seconds()
+	l.recentBytesPerSecond = (l.recentBytesPerSecond*timeConstant + float64(l.reservedBytes)) / (timeConstant + intervalSeconds)
+	l.reservedBytes = 0
+	limit := minCopyBytesPerSecond + l.extraBytesPerSecond
+	if isCongested {
+		limit /= 2
+	} else {
+		limit = min(limit*math.Exp2(intervalSeconds/copyDoublingTime.Seconds()), maxCopyRateFactor*l.recentBytesPerSecond)
+	}
+	l.extraBytesPerSecond = max(limit-minCopyBytesPerSecond, 0)
+}
