@@ -48,6 +48,18 @@ func (s SpanSet) findSpansFrom(key []byte) []Span {
 	return s.spans[sort.Search(len(s.spans), func(index int) bool { return !s.spans[index].endsBy(key) }):]
 }
 
+// DropSpansBefore returns those of the sorted and disjoint spans that end above key. It is fastest if it drops few.
+func DropSpansBefore(spans []Span, key []byte) []Span {
+	const maxLinearCount = 4
+	for range maxLinearCount {
+		if len(spans) == 0 || !spans[0].endsBy(key) {
+			return spans
+		}
+		spans = spans[1:]
+	}
+	return SpanSet{spans}.findSpansFrom(key)
+}
+
 // Overlaps reports whether any key of span is in the set.
 func (s SpanSet) Overlaps(span Span) bool {
 	following := s.findSpansFrom(span.Start)
@@ -79,6 +91,24 @@ func (s SpanSet) Partition(spans []Span) (inside, outside []Span) {
 		}
 	}
 	return inside, outside
+}
+
+// IntersectSpans returns the parts of spans that are in the set. The caller must not change them.
+// The span of all keys costs no allocation.
+func (s SpanSet) IntersectSpans(spans []Span) []Span {
+	if len(spans) == 1 && len(spans[0].Start) == 0 && len(spans[0].End) == 0 {
+		return s.spans
+	}
+	var inside []Span
+	for _, span := range spans {
+		following := s.findSpansFrom(span.Start)
+		following = following[:sort.Search(len(following), func(index int) bool { return following[index].Intersect(span).IsEmpty() })]
+		inside = slices.Grow(inside, len(following))
+		for _, own := range following {
+			inside = append(inside, own.Intersect(span))
+		}
+	}
+	return inside
 }
 
 // RemoveSpans returns the keys of the set that are not in removed.

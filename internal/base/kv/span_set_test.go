@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -32,6 +33,9 @@ func TestSpanSetContainsExactlyTheKeysOfItsSpans(t *testing.T) {
 		if set.Overlaps(cut) != (len(inside) > 0) || set.Covers(cut) != (len(outside) == 0) || slices.ContainsFunc(slices.Concat(inside, outside), Span.IsEmpty) {
 			t.Fatalf("spans=%v cut=%v: overlaps=%t covers=%t inside=%v outside=%v", spans, cut, set.Overlaps(cut), set.Covers(cut), inside, outside)
 		}
+		if intersection := set.IntersectSpans([]Span{cut}); fmt.Sprint(intersection) != fmt.Sprint(inside) {
+			t.Fatalf("spans=%v cut=%v: intersection=%v, expected %v", spans, cut, intersection, inside)
+		}
 		for value := range byte(keyCount) {
 			key := []byte{value}
 			if MakeSpanSet(inside).Contains(key) != (cut.Contains(key) && set.Contains(key)) || MakeSpanSet(outside).Contains(key) != (cut.Contains(key) && !set.Contains(key)) {
@@ -40,6 +44,18 @@ func TestSpanSetContainsExactlyTheKeysOfItsSpans(t *testing.T) {
 			if expected := slices.ContainsFunc(spans, func(span Span) bool { return span.Contains(key) }); set.Contains(key) != expected {
 				t.Fatalf("spans=%v key=%v: Contains=%v, expected %v", spans, key, !expected, expected)
 			}
+		}
+	}
+}
+
+func TestDropSpansBeforeKeepsTheSpansThatEndAboveTheKey(t *testing.T) {
+	var spans []Span
+	for index := range byte(20) {
+		spans = append(spans, Span{Start: []byte{2 * index}, End: []byte{2*index + 1}})
+	}
+	for value := range 2 * len(spans) {
+		if kept, expected := DropSpansBefore(spans, []byte{byte(value)}), spans[(value+1)/2:]; !reflect.DeepEqual(kept, expected) {
+			t.Errorf("key=%d: kept=%v, expected %v", value, kept, expected)
 		}
 	}
 }

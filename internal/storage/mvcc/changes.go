@@ -1,6 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
+
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
@@ -74,38 +77,62 @@ func (r ChangeReader) ReadPage(query ChangeQuery) (ChangePage, error) {
 	return builder.finishPage(), err
 }
 
+// maxStepCount is the number of consecutive rows of other spans that a reader steps over before it seeks.
+// A seek costs as much as about 10 steps, and with many ranges a node's groups alternate every few rows.
+const maxStepCount = 24
+
 // collectChanges reads whole periods, because any row of a period may have its lowest timestamp.
 func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *changePageBuilder) error {
-	period, skipCount := rowcodec.GetChangePeriod(query.After+1), 0
-	for valid := iterator.First(); valid; {
+	const rowsPerYield = 64
+	var yielder affinity.Yielder
+	// remainingSpans are those that end above the last row of period that was compared.
+	period, remainingSpans := rowcodec.GetChangePeriod(query.After+1), query.Spans
+	skipCount, stepCount := 0, 0
+	for rowCount, valid := 1, iterator.First(); valid; rowCount++ {
+		if rowCount%rowsPerYield == 0 {
+			yielder.YieldIfDue()
+		}
 		row, err := rowcodec.DecodeRowKey(iterator.Key())
 		if err != nil {
 			return err
 		}
 		if next := rowcodec.ChangePeriod(row.Period); next > period {
-			period = next
+			period, remainingSpans = next, query.Spans
 			if builder.isFull() || skipCount >= maxSkipsPerChunk {
 				builder.lowerEnd(period.GetStart() - 1)
 				return nil
 			}
 		}
-		if next := findNextOwnRow(query.Spans, row); next != nil {
+		remainingSpans = kv.DropSpansBefore(remainingSpans, row.Key)
+		if len(remainingSpans) > 0 && bytes.Compare(remainingSpans[0].Start, row.Key) <= 0 {
+			stepCount = 0
+			if err := collectChange(iterator, row, builder); err != nil {
+				return err
+			}
+		} else {
 			skipCount++
-			valid = iterator.SeekGE(next)
-			continue
+			stepCount++
 		}
-		if builder.containsChange(row.Timestamp, row.Key) {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return err
-			}
-			change, err := rowcodec.DecodeChange(row, value)
-			if err != nil {
-				return err
-			}
-			builder.addChange(change)
+		if stepCount > maxStepCount || len(remainingSpans) == 0 {
+			stepCount, valid = 0, iterator.SeekGE(findNextOwnRow(remainingSpans, row))
+		} else {
+			valid = iterator.Next()
 		}
-		valid = iterator.Next()
 	}
 	return nil
+}
+
+func collectChange(iterator *mergedIterator, row rowcodec.RowKey, builder *changePageBuilder) error {
+	if !builder.containsChange(row.Timestamp, row.Key) {
+		return nil
+	}
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return err
+	}
+	change, err := rowcodec.DecodeChange(row, value)
+	if err == nil {
+		builder.addChange(change)
+	}
+	return err
 }

@@ -60,14 +60,51 @@ func TestChangePagesAreBoundedAndTogetherHaveEachChangeOnce(t *testing.T) {
 			if len(page.Encoded) > query.MaxBytes+maxChangeBytes || pageCount > len(expected)+4 {
 				t.Fatalf("page_index=%d has byte_count=%d, with max_bytes=%d", pageCount, len(page.Encoded), query.MaxBytes)
 			}
-			for decoder := codec.MakeDecoder(page.Encoded); len(decoder.Buffer()) > 0; {
-				var change kv.Change
-				change.Code(&decoder)
-				requireNoError(t, decoder.Err())
-				actual = append(actual, fmt.Sprintf("%d/%s", change.Timestamp, change.Key))
-			}
+			actual = appendPageChanges(t, actual, page)
 			query.After, query.AfterKey = page.Through, page.PartialKey
 		}
 		requireEqual(t, "changes", actual, expected)
 	})
+}
+
+func TestChangePageHasTheRowsOfSpansWithGapsOfAnyLength(t *testing.T) {
+	const keyCount = 10 * maxStepCount
+	makeKey := func(index int) []byte { return fmt.Appendf(nil, "%04d", index) }
+	store := openSmallStore(t, vfs.NewMem())
+	session := store.NewSession()
+	defer store.Close()
+	defer session.Close()
+	timestamps := []hlc.Timestamp{rowcodec.ChangePeriod(2).GetStart(), rowcodec.ChangePeriod(3).GetStart()}
+	for _, timestamp := range timestamps {
+		for index := range keyCount {
+			session.PutChange(makeKey(index), makeVersion(timestamp, "value"))
+		}
+	}
+	for gapLength := range 2 * maxStepCount {
+		query := ChangeQuery{After: 1, Through: timestamps[1], MaxBytes: 1 << 20}
+		var expected []string
+		for index := gapLength; index+2 < keyCount; index += gapLength + 2 {
+			query.Spans = append(query.Spans, kv.Span{Start: makeKey(index), End: makeKey(index + 2)})
+		}
+		for _, timestamp := range timestamps {
+			for index := range keyCount {
+				if slices.ContainsFunc(query.Spans, func(span kv.Span) bool { return span.Contains(makeKey(index)) }) {
+					expected = append(expected, fmt.Sprintf("%d/%s", timestamp, makeKey(index)))
+				}
+			}
+		}
+		page, err := session.NewChangeReader().ReadPage(query)
+		requireNoError(t, err)
+		requireEqual(t, "changes", appendPageChanges(t, nil, page), expected)
+	}
+}
+
+func appendPageChanges(t rapid.TB, changes []string, page ChangePage) []string {
+	for decoder := codec.MakeDecoder(page.Encoded); len(decoder.Buffer()) > 0; {
+		var change kv.Change
+		change.Code(&decoder)
+		requireNoError(t, decoder.Err())
+		changes = append(changes, fmt.Sprintf("%d/%s", change.Timestamp, change.Key))
+	}
+	return changes
 }

@@ -67,7 +67,7 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 	var page mvcc.ChangePage
 	var err error
 	l.runMaintenance(func() {
-		query.Spans, _ = ownedSpans.Partition(query.Spans)
+		query.Spans = ownedSpans.IntersectSpans(query.Spans)
 		page, err = reader.ReadPage(query)
 	}, func() {
 		if err != nil {
