@@ -59,7 +59,7 @@ func FuzzDecodeSegment(f *testing.F) {
 	f.Add(append(codec.Append(nil, sample), sample.transactions.Buffer()...))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = decodeSegment(body) // It must not panic.
-		decoded, err := decodeSegment(sealSegment(body))
+		decoded, err := decodeSegment(sealSegment(backup.AppendCompressed(nil, body)))
 		if err != nil {
 			return
 		}

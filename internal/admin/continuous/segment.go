@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 
@@ -22,6 +23,8 @@ const (
 	// A segment ends with the transaction that reaches targetSegmentBytes or targetChangeCount.
 	targetSegmentBytes = 8 << 20
 	targetChangeCount  = 128 << 10
+	// frameBytes of transactions are compressed at a time, which takes about 0.5 ms. A whole segment took a core for 20 ms or more.
+	frameBytes = 128 << 10
 	// These limits leave room for the largest transaction.
 	maxSegmentBytes = 64 << 20
 	maxChangeCount  = 2 * targetChangeCount
@@ -85,11 +88,14 @@ func codeChange(c *codec.Codec, change *client.Change) {
 	c.Bytes(&change.Value)
 }
 
-// draft is a segment that is not compressed yet.
+// draft is a segment that can still grow.
 type draft struct {
 	segmentHeader
-	transactions codec.Codec
-	changeCount  uint64
+	// frames has the first compressedBytes of the encoded transactions, and transactions the rest.
+	frames          [][]byte
+	compressedBytes int
+	transactions    codec.Codec
+	changeCount     uint64
 }
 
 // appendEvent takes the events of a feed, in order.
@@ -104,22 +110,25 @@ func (d *draft) appendEvent(event *client.ChangeEvent) {
 	for index := range event.Changes {
 		codeChange(&d.transactions, &event.Changes[index])
 	}
+	if encoded := d.transactions.Buffer(); len(encoded) >= frameBytes {
+		d.frames, d.compressedBytes = append(d.frames, backup.AppendCompressed(nil, encoded)), d.compressedBytes+len(encoded)
+		d.transactions.Reset(encoded[:0])
+	}
 }
 
 func (d *draft) isFull() bool {
-	return len(d.transactions.Buffer()) >= targetSegmentBytes || d.changeCount >= targetChangeCount
+	return d.compressedBytes+len(d.transactions.Buffer()) >= targetSegmentBytes || d.changeCount >= targetChangeCount
 }
 
 func (d *draft) encodeSegment() []byte {
-	return sealSegment(codec.Append(nil, d), d.transactions.Buffer())
+	header, rest := backup.AppendCompressed(nil, codec.Append(nil, d)), backup.AppendCompressed(nil, d.transactions.Buffer())
+	return sealSegment(slices.Concat([][]byte{header}, d.frames, [][]byte{rest})...)
 }
 
-// sealSegment returns the segment whose body is the concatenation of parts.
-func sealSegment(parts ...[]byte) []byte {
-	content := append([]byte(segmentMagic), formatVersion)
-	for _, part := range parts {
-		content = backup.AppendCompressed(content, part)
-	}
+// sealSegment returns the segment whose compressed body is frames.
+func sealSegment(frames ...[]byte) []byte {
+	content := slices.Concat(slices.Concat([][]byte{[]byte(segmentMagic), {formatVersion}}, frames, [][]byte{make([]byte, checksumBytes)})...)
+	content = content[:len(content)-checksumBytes]
 	return binary.LittleEndian.AppendUint32(content, backup.ComputeChecksum(content))
 }
 
