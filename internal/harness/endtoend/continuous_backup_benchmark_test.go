@@ -11,12 +11,16 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/continuous"
 	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
+	"github.com/lemonfield-pay/parakv/internal/base/affinity"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 )
 
-var standbyNodeCount = flag.Int("standby-nodes", 3, "nodes of the standby in BenchmarkContinuousBackup")
+var (
+	standbyNodeCount = flag.Int("standby-nodes", 3, "nodes of the standby in BenchmarkContinuousBackup")
+	isMemoryBacked   = flag.Bool("memory-backed", false, "BenchmarkContinuousBackup keeps the nodes' data on tmpfs, so they do not share the backup's disk")
+)
 
 const (
 	maxRecoveryPointSeconds = 5
@@ -39,10 +43,14 @@ func BenchmarkContinuousBackup(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				options := localcluster.GetDefaultOptions()
-				options.NodeCount = *faultNodeCount
+				options.NodeCount, options.IsMemoryBacked = *faultNodeCount, *isMemoryBacked
 				// Two clusters cannot both have dedicated cores.
 				options.ShareCores = name == "standby"
 				m := &backupBenchmark{B: b, primary: startClusterWithOptions(b, options), directory: filepath.Join(makeDiskDirectory(b), "backup")}
+				// As in `bench --local`, the generator and the commands that it starts stay off the cores of the event loops.
+				allCores, _ := affinity.ListCores() // Other systems than Linux list none.
+				b.Cleanup(func() { affinity.RestrictProcess(allCores) })
+				options.LeaveDedicatedCores()
 				if level >= 1 {
 					checkNoError(b, workload.EnableChangeFeed(b.Context(), m.primary.NewPlacement(), time.Hour))
 				}
