@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"sync"
 
 	"github.com/lemonfield-pay/parakv/client"
 )
@@ -149,9 +150,13 @@ func (l *ledger) parseKey(key []byte) (id keyID, isOwn bool) {
 		return 0, false
 	}
 	id = keyID(binary.BigEndian.Uint64(encoded[:]))
-	var buffer [maxKeyBytes]byte
+	buffer := keyBuffers.Get().(*[maxKeyBytes]byte)
+	defer keyBuffers.Put(buffer)
 	return id, bytes.Equal(key, l.appendKey(buffer[:0], id))
 }
+
+// keyBuffers saves parseKey an allocation, because the buffer of appendKey escapes.
+var keyBuffers = sync.Pool{New: func() any { return new([maxKeyBytes]byte) }}
 
 func (l *ledger) makeKey(id keyID) []byte { return l.appendKey(make([]byte, 0, maxKeyBytes), id) }
 
