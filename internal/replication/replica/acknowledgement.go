@@ -225,7 +225,7 @@ func (r *Replica) endAcknowledgements() {
 		zone := &r.leadership.callerZones[index]
 		r.sendAcknowledgements(zone, zone.countThrough(r.commitIndex), false)
 		for _, acknowledgement := range zone.acknowledgements {
-			r.context.Send(acknowledgement.Caller, wire.Envelope{Group: r.group, CallID: acknowledgement.CallID, Body: &wire.Redirect{}})
+			r.context.RedirectAcknowledgement(r.group, &acknowledgement)
 		}
 	}
 }

@@ -179,3 +179,8 @@ func (c *Context) ScheduleBatch(pacer *pacing.Pacer, interval time.Duration) tim
 func (c Caller) GetRestoreStage() directory.RestoreStage {
 	return directory.RestoreStage(c.callID.GetRestoreStage())
 }
+
+// RedirectAcknowledgement tells the caller of a Prepare that its leaseholder's term has ended without a result.
+func (c *Context) RedirectAcknowledgement(group kv.GroupID, acknowledgement *wire.Acknowledgement) {
+	c.Send(acknowledgement.Caller, wire.Envelope{Group: group, CallID: acknowledgement.CallID, Body: &wire.Redirect{}})
+}

@@ -217,6 +217,10 @@ func (l *Leaseholder) RedirectCallers() {
 func (l *Leaseholder) Close() {
 	l.hasTermEnded = true
 	l.RedirectCallers()
+	// The replica redirects the acknowledgements of proposed entries, and has not received these.
+	for _, acknowledgement := range l.next.acknowledgements {
+		l.Context.RedirectAcknowledgement(l.group, &acknowledgement)
+	}
 	for _, p := range l.participantOrder {
 		l.cancelRecovery(p.participant)
 	}

@@ -17,3 +17,11 @@ func TestEndOfTermRedirectsAnUnappliedDecide(t *testing.T) {
 	g.startTerm()
 	requireResponse[*wire.Redirect](g, call)
 }
+
+func TestEndOfTermRedirectsAPrepareThatWaitsForItsEntry(t *testing.T) {
+	g := startGroup(t)
+	call := g.sendRequest(g.makePrepare(makePut("key", "value")))
+	g.requirePending(call)
+	g.startTerm()
+	requireResponse[*wire.Redirect](g, call)
+}
