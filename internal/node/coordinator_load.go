@@ -29,7 +29,12 @@ type coordinatorLoadMeter struct {
 
 // GetCoordinatorLoadPercent returns the value from which clients derive how many coordinators to use.
 func (n *Node) GetCoordinatorLoadPercent() uint32 {
-	return max(n.control.coordinatorLoad.percent.Load(), uint32(100*n.countBacklog()/fullBacklogCount))
+	percent := n.control.coordinatorLoad.percent.Load()
+	if n.liveness.GetCongestionDelay() > 0 {
+		// Further coordinators would drain no backlog, and each sends frames to every leaseholder.
+		return percent
+	}
+	return max(percent, uint32(100*n.countBacklog()/fullBacklogCount))
 }
 
 // countBacklog returns the requests without a response, or zero while they all fit in the windows.

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"time"
@@ -31,6 +32,8 @@ type exchange struct {
 	isLeader bool
 	// awaitingResponseSince is when the first heartbeat after repliedAt was sent, or zero.
 	awaitingResponseSince time.Duration
+	// heartbeatSentAt is that of the latest periodic heartbeat, and dataSeenAt the latest of their times at which hasSentData was set.
+	heartbeatSentAt, dataSeenAt time.Duration
 	// silentSince is when the heartbeat after the latest answered one was due.
 	silentSince time.Duration
 	// probedUntil is set by probeSilentZone and probeIsolation, and cleared by a response.
@@ -43,8 +46,10 @@ type exchange struct {
 }
 
 type schedule struct {
-	directory        *directory.Directory
-	nextHeartbeatAt  time.Duration
+	directory       *directory.Directory
+	nextHeartbeatAt time.Duration
+	// resumedAt is the end of this node's latest stall. Frames that arrived before may still be unread.
+	resumedAt        time.Duration
 	nextReportAt     time.Duration
 	nextZoneProbeAt  time.Duration
 	nextDiscoveryAt  time.Duration
@@ -137,8 +142,12 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 			}
 		}
 	}
+	congestionDelay := t.GetCongestionDelay()
 	for p := range t.iteratePeers() {
-		isMonitored, hasSentData := p.isMonitored(now), p.hasSentData.Swap(false)
+		if p.hasSentData.Swap(false) {
+			p.dataSeenAt = now
+		}
+		isMonitored, hasSentData := p.isMonitored(now), p.dataSeenAt != 0 && now-p.dataSeenAt <= congestionDelay
 		p.isQuiet.Store(isMonitored && !hasSentData)
 		if !isMonitored {
 			p.awaitingResponseSince = 0
@@ -146,14 +155,17 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 			p.suspected.Store(false)
 			continue
 		}
-		if hasSentData && p.replicaCount.Load() == 0 && p.probedUntil <= now && p.awaitingResponseSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
+		isOnlyWatched := p.replicaCount.Load() == 0 && p.probedUntil <= now
+		if isOnlyWatched && hasSentData && p.awaitingResponseSince == 0 && p.hasReplied(now, busyWatchInterval) && !p.suspected.Load() {
 			continue
 		}
-		if p.awaitingResponseSince == 0 {
-			p.awaitingResponseSince = now
-		} else if p.hasAwaitedResponse(now, suspicionTimeout+t.config.ToleratedStall) && !p.suspected.Swap(true) {
+		if p.hasAwaitedResponse(now, suspicionTimeout+congestionDelay+t.config.ToleratedStall) && !p.suspected.Swap(true) {
 			changed = true
 		}
+		if isOnlyWatched && now-p.heartbeatSentAt < min(congestionDelay, busyWatchInterval) {
+			continue
+		}
+		p.awaitingResponseSince, p.heartbeatSentAt = cmp.Or(p.awaitingResponseSince, now), now
 		t.sendHeartbeat(p, now)
 	}
 	return changed
@@ -228,7 +240,7 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 
 func (t *Tracker) grantPromise(p *peer, ceiling hlc.Timestamp, now time.Duration) {
 	t.raiseCeiling(ceiling, now)
-	p.promiseExpiry = now + promiseDuration
+	p.promiseExpiry = now + promiseDuration + t.GetCongestionDelay()
 	p.grantedCeiling = max(p.grantedCeiling, min(ceiling, t.GetDurableCeiling()))
 	if p.promisedEpoch.Load() == 0 {
 		// The incarnation makes the epoch unique across restarts without a sync.

@@ -48,7 +48,7 @@ type zoneLink struct {
 	lowestRoundTrip time.Duration
 }
 
-// ownLag belongs to the control loop, apart from roundTime.
+// ownLag belongs to the control loop, apart from its atomic fields.
 type ownLag struct {
 	slownessDetector
 	disk                         slownessDetector
@@ -57,8 +57,10 @@ type ownLag struct {
 	leastRoundTrip               movingMinimum
 	greatestRoundLag             movingMaximum
 	roundTime, unqueuedRoundTime atomic.Int64
+	congestionDelay              atomic.Int64
 	links                        []zoneLink
 	nextNeighborReportAt         time.Duration
+	peerPeakLag                  time.Duration
 	renewalDelayedUntil          time.Duration
 }
 
@@ -70,7 +72,7 @@ func (t *Tracker) IsSlow(node kv.NodeID) bool { return t.getOrCreatePeer(node).l
 // for no promise. Its shards may be too far behind to transfer their leases, so their
 // followers get one opportunity to elect another leader.
 func (t *Tracker) isExpiringLeases(now time.Duration) bool {
-	return t.lag.isSlow && now-t.lag.changedAt < leaseExpiryTime && t.canFollowersElect()
+	return t.lag.isSlow && now-t.lag.changedAt < leaseExpiryTime+t.GetCongestionDelay() && t.canFollowersElect()
 }
 
 // observeHeartbeatDelay takes how late the heartbeats are. A pause that the peers share delays no renewal.
@@ -173,9 +175,12 @@ func (t *Tracker) GetLeastRoundTrip(node kv.NodeID) time.Duration {
 // whether IsSlow has changed for this node. busyLag is the part that its own load explains.
 func (t *Tracker) ObserveLag(now, localLag, busyLag time.Duration) (hasChanged bool) {
 	t.expireLagReports(now)
+	t.updateCongestionDelay()
 	lag := max(localLag, t.measureLinkLag(now))
-	peerPeakLag := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.PeakLag }, lag)
-	hasChanged = t.lag.observeSample(now, lag, lagMargin+t.config.ToleratedStall+busyLag+lagFactor*peerPeakLag)
+	getPeakLag := func(report *wire.LagReport) time.Duration { return report.PeakLag }
+	peerPeakLag := t.computeUpperQuartile(getPeakLag, lag)
+	t.lag.peerPeakLag = t.computeUpperQuartile(getPeakLag, 0)
+	hasChanged = t.lag.observeSample(now, lag, lagMargin+t.config.ToleratedStall+max(busyLag+lagFactor*peerPeakLag, t.GetCongestionDelay()))
 	if hasChanged {
 		t.getOrCreatePeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
 		t.config.OnChange()

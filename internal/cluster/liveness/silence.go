@@ -50,8 +50,6 @@ type silenceDetector struct {
 	// jitter is the greatest recent excess of a heartbeat's round trip over the least one.
 	jitter        time.Duration
 	jitterSamples movingMaximum
-	// resumedAt is the end of this node's latest stall. Frames that arrived before may still be unread.
-	resumedAt     time.Duration
 	failedNodeIDs atomic.Pointer[[]uint32]
 }
 
@@ -60,13 +58,6 @@ func (p *peer) getHeardTime() time.Duration { return time.Duration(p.heardAt.Loa
 // observeReplyDelay takes the round trip of a heartbeat to p.
 func (t *Tracker) observeReplyDelay(p *peer, roundTrip, now time.Duration) {
 	t.silence.jitter = t.silence.jitterSamples.addSample(now, roundTrip-t.GetLeastRoundTrip(p.id))
-}
-
-// observeOwnStall must run before the next heartbeat is scheduled.
-func (t *Tracker) observeOwnStall(now time.Duration) {
-	if now-t.nextHeartbeatAt > heartbeatInterval/2 {
-		t.silence.resumedAt = now
-	}
 }
 
 // reportSilentPeers returns the earliest time at which another peer can become silent.
@@ -78,7 +69,7 @@ func (t *Tracker) reportSilentPeers(now time.Duration) (due time.Duration) {
 			continue
 		}
 		timeout := t.GetLeastRoundTrip(p.id) + t.config.ToleratedStall + max(minSilenceTimeout, jitterFactor*t.silence.jitter)
-		silentAt := max(heardAt, p.awaitingResponseSince, t.silence.resumedAt) + timeout
+		silentAt := max(heardAt, p.awaitingResponseSince, t.resumedAt) + timeout
 		switch {
 		case silentAt >= heardAt+promiseDuration: // The promise expires first.
 		case now < silentAt:
@@ -111,7 +102,7 @@ func (t *Tracker) HandleSilenceReport(from kv.NodeID, report *wire.SilenceReport
 		return
 	}
 	p := t.getOrCreatePeer(report.Node)
-	evidenceSince := max(p.getHeardTime(), t.silence.resumedAt)
+	evidenceSince := max(p.getHeardTime(), t.resumedAt)
 	if now-evidenceSince < heartbeatInterval {
 		return
 	}

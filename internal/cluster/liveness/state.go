@@ -120,7 +120,8 @@ func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
 	}
 }
 
-// isStalled reports whether the disk is too slow for the node to hold leases.
+// isStalled reports whether the disk is too slow for the node to hold leases. A stall that the
+// other zones share does not count, because none of their nodes could take the leases.
 func (t *Tracker) isStalled(now time.Duration) bool {
-	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout+t.GetSyncWait(t.config.NodeID)
+	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout+t.GetSyncWait(t.config.NodeID)+t.lag.peerPeakLag
 }

@@ -45,3 +45,15 @@ func (b *pushBudget) spendPush(now time.Duration) bool {
 	b.fullAt = max(b.fullAt, now) + pushCost
 	return true
 }
+
+// admitRoutinePush reports whether to push a transaction that no request waits for.
+func (l *Leaseholder) admitRoutinePush(p *participant) bool {
+	age := l.Context.Now - p.since
+	if age >= unbudgetedPushAge {
+		return true
+	}
+	// A transaction lasts for a request, the replication of its decision and a resolution.
+	const requestsPerTransaction = 3
+	isExplained := age < minPushInterval+requestsPerTransaction*l.Context.Liveness.GetCongestionDelay()
+	return !isExplained && l.getOrCreatePushBudget(p.Transaction.ID.Coordinator()).spendPush(l.Context.Now)
+}

@@ -184,7 +184,7 @@ func (l *Leaseholder) checkCoordinator(p *participant) {
 		}
 	}
 	if p.staleSince == 0 {
-		if now >= p.getPushTime(now) && (p.HasWaiters() || now-p.since >= unbudgetedPushAge || l.getOrCreatePushBudget(id.Coordinator()).spendPush(now)) {
+		if now >= p.getPushTime(now) && (p.HasWaiters() || l.admitRoutinePush(p)) {
 			l.sendPush(p, nil)
 		}
 		return

@@ -467,12 +467,20 @@ func (r *Router) isResendDue(call *Call) bool {
 	switch route, age := r.getOrCreateRoute(call.Group), r.context.Now-call.sentAt; call.target {
 	case route.leader:
 		// A relay that has become the leader may have passed the request to its predecessor.
-		return age >= ResendInterval<<call.backoffCount || call.isRelayed
+		return age >= r.getResendInterval(call) || call.isRelayed
 	case route.relay:
 		return age >= relayResendInterval && r.admitRelayedResend(call)
 	default:
 		return true
 	}
+}
+
+// getResendInterval is not extended for a call that waits for a lock, because its copies keep it in that queue.
+func (r *Router) getResendInterval(call *Call) time.Duration {
+	if call.waiting {
+		return ResendInterval
+	}
+	return (ResendInterval + r.context.Liveness.GetCongestionDelay()) << call.backoffCount
 }
 
 // ResendTo re-sends the calls that went to node, whose connection was lost.

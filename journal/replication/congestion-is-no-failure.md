@@ -1,0 +1,41 @@
+# Congestion is no failure
+
+## Problem
+
+On a host that took cores from the machine, runs at 50,000 transfers/s failed 1,005,206 transfers on 60 nodes, and 206,315 during a growth. Short runs had a p99 of 500 to 1,000 ms.
+
+## Method
+
+A throwaway patch logged each process's CPU time, event counts, admission state and frames by message kind every 250 ms, beside the host's steal time. The host's noise changed within
+seconds, so two versions ran **at the same time on the same cores**, each as the other's competitor. A sweep in virtual time paused processes and disks: one node, a zone, two zones, half and all, for 130 to 1,000 ms.
+
+## Causes
+
+A host that steals 1 or 2 cores on average steals 10 to 20 for some seconds. No design serves the whole load then. But with half of its CPU time, a cluster of 60 nodes committed a tenth of its peak.
+
+| Cause | Evidence |
+|---|---|
+| A backlog made clients use more coordinators. That is [right after a failover](failover-timeline.md#a-killed-zone), but each sends frames to every leaseholder and has a window of its own | From 7 coordinators to 55, and from 1.5 frames per transfer to 15. Without that rule, 42 nodes on 4 cores committed 13,500/s instead of 9,100 |
+| A late response started failure detection: heartbeats every 50 ms, probes of each group, pushes, and copies of requests | In the worst run, over 60% of the frames. Their number follows coordinators times leaseholders, not the load |
+| Late heartbeats made nodes suspect each other, abort transactions, move leases and hold elections | Up to 122 campaigns and 540 recoveries per second, without a fault |
+| After a stall of all processes or disks, each node blamed its peers for it | 20 to 49 campaigns on 15 nodes in virtual time |
+| **A deposed leader dropped the Prepares of the entry that it had not proposed yet.** If the same node led again, no router had a reason to repeat them | A pause of 600 ms delayed transfers by 1,496 ms, with the re-send interval of 1 s |
+
+## The rule
+
+A node holds against a peer only the delay that it does not share. The **congestion delay** is 12 times the typical lag above 5 ms that two zones have in common, up to 1 s. It extends each timeout
+that starts work because of a suspected failure, and while it lasts, a backlog does not count as a coordinator's load. A node's own stall postpones its deadlines, and a stall of its disk that other zones share does not silence it.
+
+No message changed, and no answer depends on the delay: a longer promise is always safe.
+
+**The cost** is a slower failover in a congested cluster. In virtual time, with nodes that run 2 ms of every 60 and without reports of silence, a zone's power loss delays a transfer by 2.1 s instead of 1.6.
+
+## Wrong guesses
+
+| Guess | Result |
+|---|---|
+| The failover after 100 ms of silence starts the collapse | One node's pause of 130 to 1,000 ms costs 121 ms in virtual time. Under steal that timeout grows with the jitter, and the elections came from expired promises |
+| Admission shrinks the window for a delay that no window cures | A least window of 500 per loop took 42 nodes from 9,100/s to 3,100. One of 1,500 took them from 13,500 to 6,500, even with few coordinators: commits then time out after they have taken locks |
+| Nine nodes collapse too, because their cost rose from 120 to 220 µs per transfer under overload | A profile showed the first flushes, which began then |
+| The delay can follow the lag without memory | It fell to zero for single seconds, and each time the coordinators tripled. It now decays |
+| The congestion delay covers a stall of all disks | Its samples are those that have completed. That rule uses the peers' peak lag |
