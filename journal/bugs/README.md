@@ -32,6 +32,7 @@ The [design decisions](../README.md) have their own index.
 - [The end of a pending add stalled all replicas](transactions/end-of-a-pending-add-stalls-all-replicas.md)
 - [The end of a term left pending Decides unanswered](transactions/end-of-term-leaves-decides-unanswered.md)
 - [An expiring deletion caused a conflict without a writer](transactions/expiring-deletion-conflicts-without-a-writer.md)
+- [A reverse scan returned a row out of order](transactions/reverse-scan-returns-a-row-out-of-order.md)
 - [A failed condition ignored the transaction's scans](transactions/failed-condition-ignores-scanned-spans.md)
 - [A failed condition was reported as LIMIT_EXCEEDED](transactions/failed-condition-reported-as-limit-exceeded.md)
 - [GetForUpdate took no lock after a Get of the same key](transactions/get-for-update-after-get-takes-no-lock.md)

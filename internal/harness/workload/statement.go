@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/client"
@@ -58,6 +59,7 @@ func (l *ledger) readStatement(ctx context.Context, db *client.DB, result *state
 		return err
 	}
 	entryCount := 0
+	var previousKey []byte
 	for row, err := range snapshot.Scan(ctx, entrySpan, client.ScanOptions{Reverse: true, Limit: statementEntryCount}) {
 		if err != nil {
 			return err
@@ -69,6 +71,10 @@ func (l *ledger) readStatement(ctx context.Context, db *client.DB, result *state
 			return fmt.Errorf("row %d of account=%d has key=%q, value=%q and commit_timestamp=%d, expected one of its entries up to commit_timestamp=%d",
 				entryCount, result.owner, row.Key, row.Value, row.CommitTimestamp, result.timestamp)
 		}
+		if id.getTransfer() >= math.MaxUint32 || (previousKey != nil && bytes.Compare(row.Key, previousKey) >= 0) {
+			return fmt.Errorf("row %d of account=%d has key=%x after previous_key=%x, expected a lower key of this run", entryCount, result.owner, row.Key, previousKey)
+		}
+		previousKey = row.Key
 		result.entries[entryCount] = uint32(id.getTransfer() + 1)
 		entryCount++
 	}

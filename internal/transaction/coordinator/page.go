@@ -81,6 +81,11 @@ func newPage(request *parakvv1.ScanRequest) (*page, *parakvv1.Error) {
 
 // add appends a row and reports whether the page has room for more.
 func (p *page) add(row wire.Row) bool {
+	var previousKey []byte
+	if len(p.rows) > 0 {
+		previousKey = p.rows[len(p.rows)-1].Key
+	}
+	p.span.CheckScanKey(previousKey, row.Key, p.reverse)
 	if len(p.rows) == cap(p.rows) {
 		// append grows a long slice by a quarter, which copies each row five times.
 		p.rows = slices.Grow(p.rows, len(p.rows))

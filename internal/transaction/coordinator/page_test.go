@@ -9,6 +9,8 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 func encodeToken(timestamp hlc.Timestamp, lastKey string, reverse bool) []byte {
@@ -87,4 +89,10 @@ func FuzzPageToken(f *testing.F) {
 			t.Fatalf("page=%+v leaves the span of request=%v or has no timestamp", p, request)
 		}
 	})
+}
+
+func TestPageTakesNoRowOutOfOrder(t *testing.T) {
+	p := &page{reverse: true, maxRowCount: 20}
+	p.add(wire.Row{Key: []byte("a")})
+	testcheck.CheckPanicText(t, func() { p.add(wire.Row{Key: []byte("b")}) }, "found key=62 after previous_key=61")
 }

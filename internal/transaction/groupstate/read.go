@@ -68,7 +68,7 @@ func (s *State) LimitCounterSearch(span kv.Span, reverse bool, maxKeyCount int) 
 }
 
 // Scan visits the existing keys of span at a timestamp, until visit returns false or piece ends.
-// overrides replace the versions of their keys, which are in span.
+// overrides replace the versions of their keys, which are in span. visit must not modify a key.
 func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse bool, overrides []Row, visit func(key []byte, version kv.Version) bool) {
 	for _, k := range s.counters.listUnstoredCounters(span) {
 		if piece.HasNewerVersion = piece.HasNewerVersion || k.deltas.getLastTimestamp() > at; k.deltas.getFirstTimestamp() <= at {
@@ -81,17 +81,23 @@ func (s *State) Scan(piece *mvcc.Piece, span kv.Span, at hlc.Timestamp, reverse 
 	}
 	slices.SortStableFunc(overrides, func(left, right Row) int { return direction * bytes.Compare(left.Key, right.Key) })
 	overrides = slices.CompactFunc(overrides, func(left, right Row) bool { return bytes.Equal(left.Key, right.Key) })
+	var previousKey []byte
+	visitRow := func(key []byte, version kv.Version) bool {
+		span.CheckScanKey(previousKey, key, reverse)
+		previousKey = key
+		return visit(key, version)
+	}
 	// visitOverrides goes through lastKey, or to the end if that is nil. It reports whether lastKey had an override.
 	visitOverrides := func(lastKey []byte) (isOverridden bool) {
 		for ; more && len(overrides) > 0 && (lastKey == nil || direction*bytes.Compare(overrides[0].Key, lastKey) <= 0); overrides = overrides[1:] {
 			row := overrides[0]
-			more, isOverridden = !row.Version.Exists || visit(row.Key, row.Version), bytes.Equal(row.Key, lastKey)
+			more, isOverridden = !row.Version.Exists || visitRow(row.Key, row.Version), bytes.Equal(row.Key, lastKey)
 		}
 		return isOverridden
 	}
 	s.scanStore(piece, span, at, reverse, func(key []byte, version kv.Version) bool {
 		if !visitOverrides(key) && more {
-			more = visit(key, version)
+			more = visitRow(key, version)
 		}
 		return more
 	})
