@@ -19,7 +19,7 @@ its handling of an ambiguous commit, which is the path on which money moves twic
 | A lost response | The node replaces a successful commit's response with `AMBIGUOUS`, through `Config.ReplaceResponse` | A proxy that drops bytes must parse both stream protocols to find a commit, and discovery would lead around it |
 
 `MakeDevelopmentOptions` gives each node one event loop and caches for 1 GiB, and the cluster four ranges for a quick start.
-The change feed is on, because the example ledger needs it.
+The change feed, which the example ledger needs, is on.
 
 ## What the design had to handle
 
