@@ -283,6 +283,7 @@ The [design decisions](../README.md) have their own index.
 - [After a pause, a client's transactions starved on a hot key](clients/paused-client-starves-on-hot-key.md)
 - [Progress frames kept small calls behind a slow upload](clients/progress-frames-keep-small-calls-behind-an-upload.md)
 - [A proxy could repeat or drop a step without a number](clients/proxy-repeats-or-drops-unnumbered-step.md)
+- [The Python client stayed disconnected after all its endpoints were down](clients/python-client-stays-disconnected.md)
 - [A rejected call returned the error of another call](clients/rejected-call-returns-error-of-another-call.md)
 - [Replayed steps were answered out of order](clients/replayed-steps-are-answered-out-of-order.md)
 - [Retried transactions kept a client on a drained node](clients/retried-transactions-keep-client-on-drained-node.md)

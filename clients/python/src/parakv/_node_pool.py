@@ -1,5 +1,6 @@
 """The gRPC channels, and the selection of a node for each call."""
 
+import functools
 import itertools
 import threading
 import time
@@ -50,9 +51,13 @@ class NodeConnection:
         self.is_serving = False
         self.transaction_ids = TransactionIdSource(self._get_cluster)
 
-    def call_unary(self, path: str, request: Message, response_class: type[Response], deadline: float) -> Response:
+    def call_unary(
+        self, path: str, request: Message, response_class: type[Response], deadline: float, wait_for_ready: bool = False
+    ) -> Response:
+        """With wait_for_ready, a disconnected channel delays the call instead of failing it."""
         # A blocking call could not be canceled, so this uses a future.
-        with self._open_call(self._channel.unary_unary(path).future, encode_message(request), deadline) as call:
+        method = functools.partial(self._channel.unary_unary(path).future, wait_for_ready=wait_for_ready)
+        with self._open_call(method, encode_message(request), deadline) as call:
             return response_class.FromString(call.result())
 
     def call_stream(
@@ -137,7 +142,15 @@ class NodePool:
         while True:
             try:
                 deadline = time.monotonic() + _PROBE_TIMEOUT_SECONDS
-                health = node.call_unary("/grpc.health.v1.Health/Check", request, HealthResponse, deadline)
+                # While all calls fail at once, grpcio can take minutes to complete a connection, so one must wait.
+                # The probe of a serving node does fail at once, so that a closed connection is noticed.
+                health = node.call_unary(
+                    "/grpc.health.v1.Health/Check",
+                    request,
+                    HealthResponse,
+                    deadline,
+                    wait_for_ready=not node.is_serving,
+                )
                 node.is_serving = health.status == SERVING_STATUS_SERVING
             except ClientClosedError:
                 return
