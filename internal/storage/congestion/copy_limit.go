@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -9,9 +10,9 @@ import (
 const (
 	// minCopyBytesPerSecond bounds how long a group lacks a replica, whatever slows the disk: 100 GB take 25 minutes.
 	minCopyBytesPerSecond = 64 << 20
-	// The limit doubles per copyDoublingTime, up to maxCopyRateFactor times the recent rate.
-	copyDoublingTime  = time.Second
-	maxCopyRateFactor = 2
+	// The limit doubles per copyDoublingTime, and ends at maxCopyBytesPerSecond.
+	copyDoublingTime      = time.Second
+	maxCopyBytesPerSecond = 4 << 30
 	// copyRateTimeConstant smooths the rate, because chunks arrive in bursts.
 	copyRateTimeConstant = 500 * time.Millisecond
 	// minSlowCopyIntervalCount is below minSlowIntervalCount, because a copy recovers its rate sooner than merges do.
@@ -25,8 +26,8 @@ const (
 // copyLimit is the rate of the chunks that a node reads and writes for copies of replicas.
 type copyLimit struct {
 	mutex sync.Mutex
-	// extraBytesPerSecond is the limit above minCopyBytesPerSecond.
-	extraBytesPerSecond float64
+	// bytesPerSecond is zero for no limit.
+	bytesPerSecond float64
 	// reservedBytes are those since the last updateLimit, and recentBytesPerSecond is their moving mean.
 	reservedBytes        int
 	recentBytesPerSecond float64
@@ -38,24 +39,28 @@ func (c *Controller) ReserveCopyBytes(now time.Duration, byteCount int) (wait ti
 	l := &c.copies
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	startAt := min(max(l.nextChunkAt, now-copyBurst), now+maxCopyWait)
-	l.nextChunkAt = startAt + time.Duration(float64(byteCount)/(minCopyBytesPerSecond+l.extraBytesPerSecond)*float64(time.Second))
 	l.reservedBytes += byteCount
+	if l.bytesPerSecond == 0 {
+		return 0
+	}
+	startAt := min(max(l.nextChunkAt, now-copyBurst), now+maxCopyWait)
+	l.nextChunkAt = startAt + time.Duration(float64(byteCount)/l.bytesPerSecond*float64(time.Second))
 	return max(startAt-now, 0)
 }
 
-// updateLimit halves the limit on a congested disk, and otherwise raises it while copies use it.
+// updateLimit halves the rate of the copies on a congested disk, and otherwise raises their limit.
 func (l *copyLimit) updateLimit(intervalSeconds float64, isCongested bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	timeConstant := copyRateTimeConstant.Seconds()
 	l.recentBytesPerSecond = (l.recentBytesPerSecond*timeConstant + float64(l.reservedBytes)) / (timeConstant + intervalSeconds)
 	l.reservedBytes = 0
-	limit := minCopyBytesPerSecond + l.extraBytesPerSecond
 	if isCongested {
-		limit /= 2
+		l.bytesPerSecond = max(min(cmp.Or(l.bytesPerSecond, maxCopyBytesPerSecond), l.recentBytesPerSecond)/2, minCopyBytesPerSecond)
 	} else {
-		limit = min(limit*math.Exp2(intervalSeconds/copyDoublingTime.Seconds()), maxCopyRateFactor*l.recentBytesPerSecond)
+		l.bytesPerSecond *= math.Exp2(intervalSeconds / copyDoublingTime.Seconds())
 	}
-	l.extraBytesPerSecond = max(limit-minCopyBytesPerSecond, 0)
+	if l.bytesPerSecond >= maxCopyBytesPerSecond {
+		l.bytesPerSecond = 0
+	}
 }

@@ -34,6 +34,9 @@ func (d *testDisk) runCopy(duration time.Duration, diskMebibytesPerSecond float6
 func TestCopyRateFollowsTheDisk(t *testing.T) {
 	var disk testDisk
 	disk.runSyncs(time.Minute, usualSync)
+	if rate, _ := disk.runCopy(time.Second, math.Inf(1)); rate < 999 {
+		t.Errorf("mebibytes_per_second=%.0f in the first second, expected 1000", rate)
+	}
 	for _, phase := range []struct{ diskRate, minRate, maxRate, maxCongestedFraction float64 }{
 		{math.Inf(1), 999, 1001, 0},
 		{300, 150, 300, 0.15},
@@ -49,10 +52,12 @@ func TestCopyRateFollowsTheDisk(t *testing.T) {
 }
 
 func TestWaitOfAChunkIsBounded(t *testing.T) {
-	var controller Controller
+	var disk testDisk
+	disk.runSyncs(time.Minute, usualSync)
+	disk.runSyncs(time.Second, congestedSync)
 	var wait time.Duration
 	for range 1000 {
-		wait = controller.ReserveCopyBytes(0, chunkBytes)
+		wait = disk.controller.ReserveCopyBytes(disk.now, chunkBytes)
 	}
 	if wait != maxCopyWait {
 		t.Errorf("wait=%s, expected %s", wait, maxCopyWait)
