@@ -142,6 +142,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Operations other than the transfer](performance/other-operations.md)
 - [Pacing by measured queueing](performance/pacing-by-queueing.md)
 - [Mechanisms without a measured gain](performance/unproven-mechanisms.md)
+- [Where the time goes](performance/where-the-time-goes.md)
 - [Halving the work per transfer](performance/work-per-transfer.md)
 
 ## Testing and code structure

@@ -1,0 +1,93 @@
+# Where the time goes
+
+## Questions for separate machines
+
+One machine of 32 cores cannot answer these, because its nodes share the cores and one disk.
+
+1. On 60 machines at 50,000 transfers/s with cold accounts, how far is the latency from the hardware's limit, and which stages hold the rest? (60 machines)
+2. Does the peak grow at 80% of linear from 15 to 60 machines? It was 58%. (15 machines, then 60)
+3. Do the kill of a node, the loss and return of a zone, a zone's power loss and growth keep every answer right at that rate, and what do they cost? (60 machines for the kills, 15 for the power loss and as the start of the growth)
+
+## Setting
+
+Separate virtual machines of 4 cores and 16 GiB, with one node each, in three zones, and 20,000 ranges. No delay is added, because the
+machines are already 0.7 to 2.9 ms apart one way. Their network is a tunnel that runs on their own cores. Twelve generators on the
+machines of followers send 50,000 transfers/s, each through its local node. Their histograms are merged.
+
+**The size is 4.8 GB per node, or 96 GB before replication: 5% of the 2 TB.** A disk holds about 17 GB, and the preload below was too slow to fill it.
+The cold runs have 12 million accounts, which were created before the last 2 GB of history, and `--memory-bytes` of 2.5 GB. All tables are evicted from the
+page cache twice a second. A transfer then makes 1.0 table reads. The warm runs have 1 million accounts and no history.
+
+**The hosts are overcommitted.** A machine lost 0.7 of its 4 cores to its host on average, and in every run several lost over 2. Which ones changed from
+minute to minute. Processors differ too. Only adjacent runs are comparable.
+
+## First table: commit 96e42872
+
+### The limit
+
+| Part | How it was measured | Median, ms | p99, ms |
+|---|---|--:|--:|
+| Round trip | 200 bytes over one idle TCP connection. The middle of five pairs, whose medians were 1.8 to 5.8 | 2.5 | 5.8 |
+| Sync | An append of 4 KiB and `fdatasync`. The middle of five machines | 0.44 | 2.1 |
+| **One consensus round** | Their sum. The idle cluster's R was 2.6 to 3.6 | **2.9** | **7.9** |
+| A transfer | Coordinator to leader, leader to follower, a sync, follower to coordinator: 1.5 round trips and a sync. All machines are equally far apart | 4.2 | 10.8 |
+| The skeleton | Only those messages and syncs, at 50,000/s on the same machines. The median generator of two runs | 30, 52 | 369, 280 |
+
+The skeleton has no failover, so it waits for every starved machine. On these hosts it is no lower bound.
+
+### The runs
+
+| Run | p50, ms | p99, ms | Maximum, ms | Failed | p50 over the limit |
+|---|--:|--:|--:|--:|--:|
+| Warm, 20 s | 26.7 | 189 | 667 | 0 | 6 times |
+| Warm, 20 s, noisier | 65.7 | over 5,000 | 26,100 | 83,043 | 16 times |
+| **Cold, 45 s** | **31.7** | **646** | 3,301 | 0 | 8 times |
+
+No check found a violation. All failures were at one generator, whose machine lost 2.7 cores, and which was not allowed to use another node.
+Without the one generator whose machine lost 2.1 cores, the cold run has a p99 of 299 ms.
+
+### By phase
+
+Means in ms over the generators: of the transfers around the median, and of those above the p99. The cold columns leave out the starved generator.
+
+| Phase | Warm, typical | Warm, slowest 1% | Cold, typical | Cold, slowest 1% |
+|---|--:|--:|--:|--:|
+| Generator and client, over loopback | 3.2 | 23 | 1.9 | 3 |
+| Coordinator: queue and work | 4.4 | 35 | 3.2 | 5 |
+| Pacing, at three steps | 6.4 | 13 | 5.9 | 20 |
+| Network, three hops | 8.0 | 48 | 7.3 | 22 |
+| Leader: queue and work | 2.7 | 6 | 5.9 | **177** |
+| Table reads | 0 | 0 | 0.7 | 49 |
+| Syncs | 2.7 | 15 | 2.9 | 8 |
+| Follower: queue and work | 2.6 | 31 | 2.7 | 3 |
+| Waiting for a leaseholder or the clock, admission, retries | 0 | 2 | 0 | **128** |
+| Lock waits | 0 | 0 | 0 | 0 |
+| Total | 30.0 | 173 | 30.5 | 414 |
+
+### What the machines did
+
+Shares of 4 cores in the cold run, from `/proc`. Sending is the tunnel and the kernel's time in the node, which includes its file calls. The disk's share is of the time with a request in progress.
+
+| Machines | Computing | Sending | Generator | Other | Stolen | Idle | Disk busy | Event loops busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12 coordinators | 13% | 17% | 13% | 12% | 14% | 31% | 19% | 77% |
+| 20 leaders | 17% | 18% | | 10% | 12% | 42% | 31% | 57% |
+| 28 followers | 6% | 9% | | 7% | 20% | 58% | 21% | 20% |
+
+The machines mostly wait. The typical transfer spends 24% of its time in transit, 19% in pacing, 12% on disks, and 45% in or before
+event loops and the client. The loops' work is in few places, while the cores that could do it are idle or stolen.
+
+### Why the slowest were slowest
+
+- **A slower machine.** A transfer needs about 7 of the 20 triples, so one starved machine delays a third of all transfers. In the warm run, one leader, whose rounds took 21 ms instead of 5,
+  was the slowest node of 224 of the 300 slowest transactions.
+- **Long batches of a leader's loop.** In the cold run, the slowest 1% spent 87 ms in one batch, and as long before it. The peak of 15 machines shows the same, on a machine that lost no core.
+- **Lease moves.** Slow nodes gave up 0.5 leases per second, and `routing` is the longest stage of 130 of the 300 slowest.
+- **Needless recovery.** Without any fault, 450 to 970 recoveries per second ran against coordinators that were only late.
+
+### Phases of machines
+
+| Phase | Half | 90% | Last | Why the last |
+|---|--:|--:|--:|---|
+| Preload of 2 GB per node, by a generator on each of 60 machines | 153 s | 164 s | 176 s | Every batch waits for groups on starved machines: the cluster as a whole ran at 13 MB/s per node. In the first 40 s, a machine was 50% busy and 16% stolen, and its disk 22% busy |
+| Preload of 0.3 GB per node, 15 machines | 8.5 s | 10.2 s | 11.7 s | The last generator's machine lost 1.7 cores |
