@@ -167,6 +167,19 @@ func (p *Preload) recordRow(key []byte, found rowcodec.Row) {
 // UsePreload lets the session's reads take rows from a finished preload, or from none.
 func (s *Session) UsePreload(preload *Preload) { s.preload = preload }
 
+// BindPreload returns read as a function that uses the session's present preload at any later time.
+func (s *Session) BindPreload(read func()) func() {
+	preload := s.preload
+	if preload == nil {
+		return read
+	}
+	return func() {
+		defer s.UsePreload(s.preload)
+		s.UsePreload(preload)
+		read()
+	}
+}
+
 // findPreloadedRow is valid until the next flush. Merges drop only what no valid read selects.
 func (s *Session) findPreloadedRow(key []byte) (found rowcodec.Row, isKnown bool) {
 	if s.preload != nil && s.preload.flushGeneration%2 == 0 && s.preload.flushGeneration == s.store.flushGeneration.Load() {

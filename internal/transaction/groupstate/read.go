@@ -140,5 +140,8 @@ func (s *State) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp
 // GetHorizons returns what the store may have collected.
 func (s *State) GetHorizons() mvcc.Horizons { return s.session.GetHorizons() }
 
+// BindPreload is as in mvcc.Session.
+func (s *State) BindPreload(read func()) func() { return s.session.BindPreload(read) }
+
 // PrefetchKey starts the cache misses of a following read of key.
 func (s *State) PrefetchKey(key []byte) { s.session.PrefetchKey(key) }

@@ -53,9 +53,10 @@ func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
 	if scan, isScan := r.body.(*wire.Scan); isScan && scan.Reader == nil && r.pauseCount >= maxForegroundPieceCount {
 		class = bulkshare.Background
 	}
+	evaluatePiece := l.state.BindPreload(func() { l.evaluate(r) })
 	l.Context.Bulk.AddTask(class, func() {
 		if !r.hasResponse {
-			l.evaluate(r)
+			evaluatePiece()
 			l.locks.RetryWoken()
 			l.replica.ScheduleFlush()
 		}

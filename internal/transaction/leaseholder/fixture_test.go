@@ -34,6 +34,7 @@ type testGroup struct {
 	t           *testing.T
 	loop        *eventlooptest.Loop
 	state       *groupstate.State
+	store       *mvcc.Store
 	session     *mvcc.Session
 	leaseholder *leaseholder.Leaseholder
 
@@ -53,15 +54,18 @@ type proposedEntry struct {
 	isDelegated bool
 }
 
-func startGroup(t *testing.T) *testGroup {
-	store, err := mvcc.Open(mvcc.Options{Directory: "store", FS: vfs.NewMem()})
+func startGroup(t *testing.T) *testGroup { return startGroupWithStore(t, mvcc.Options{}) }
+
+func startGroupWithStore(t *testing.T, options mvcc.Options) *testGroup {
+	options.Directory, options.FS = "store", vfs.NewMem()
+	store, err := mvcc.Open(options)
 	testcheck.RequireNoError(t, err)
 	session := store.NewSession()
 	t.Cleanup(func() {
 		session.Close()
 		testcheck.RequireNoError(t, store.Close())
 	})
-	g := &testGroup{t: t, session: session, loop: eventlooptest.New(t), hasLease: true, responses: map[wire.CallID][]wire.Message{}}
+	g := &testGroup{t: t, store: store, session: session, loop: eventlooptest.New(t), hasLease: true, responses: map[wire.CallID][]wire.Message{}}
 	g.loop.Send = g.recordMessage
 	g.loop.Clock.Observe(hlc.MakeTimestamp(2_000_000_000_000_000, 1))
 	g.state = groupstate.NewInitial(groupstate.NewWorkspace(session, g.loop.Metrics, g.loop.PieceBytes), []kv.Span{{}})

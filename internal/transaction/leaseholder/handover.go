@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -79,10 +78,11 @@ func (l *Leaseholder) adoptTransactions(transactions []*groupstate.Transaction) 
 		p := l.findParticipant(lock.Prepare.Transaction.ID)
 		l.locks.MarkInherited(&p.Owner, lock.LockTimestamp)
 		l.acquireLocks(p, &lock.Prepare, lock.LockTimestamp, func(index int) locktable.Balance {
+			var balance locktable.Balance
 			if write := &lock.Prepare.Writes[index]; write.IsCommutative() {
-				return locktable.ReadBalance(l.state.PeekVersion(write.Key, hlc.MaxTimestamp))
+				balance.Value, balance.Exists = l.state.ReadNewestInteger(write.Key)
 			}
-			return locktable.Balance{}
+			return balance
 		})
 	}
 }
