@@ -98,6 +98,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Clients in other languages](clients/clients-in-other-languages.md)
 - [A cluster in one process: `parakv dev` and `parakvtest`](clients/development-cluster.md)
 - [The request path: generator, client and stream](clients/request-path.md)
+- [Unary calls under overload](clients/unary-overload.md)
 
 ## Backup and bulk work
 

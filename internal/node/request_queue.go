@@ -22,16 +22,23 @@ type requestQueue struct {
 	slowSince, slowRespondedAt time.Duration
 	// These copies are for other goroutines.
 	window, length, delay atomic.Int64
+	isOverloaded          atomic.Bool
 }
 
 // AdmissionState is the sum over the node's loops.
-type AdmissionState struct{ Window, QueueLength int }
+type AdmissionState struct {
+	Window, QueueLength int
+	// These hold if they do for any loop.
+	IsOverloaded, IsShortOfCPU bool
+}
 
 // GetAdmissionState may be called by any goroutine.
 func (n *Node) GetAdmissionState() (state AdmissionState) {
 	for _, s := range n.shards {
 		state.Window += int(s.requests.window.Load())
 		state.QueueLength += int(s.requests.length.Load())
+		state.IsOverloaded = state.IsOverloaded || s.requests.isOverloaded.Load()
+		state.IsShortOfCPU = state.IsShortOfCPU || s.ownRunner.isShortOfCPU.Load()
 	}
 	return state
 }
@@ -211,6 +218,7 @@ func (s *shard) tickAdmission() {
 	})
 	state := controller.GetState()
 	s.requests.window.Store(int64(state.Window))
+	s.requests.isOverloaded.Store(controller.IsOverloaded(s.context.Now))
 	s.requests.length.Store(int64(state.QueueLength))
 }
 

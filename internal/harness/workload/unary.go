@@ -69,11 +69,19 @@ func (f unaryFailure) isRetryable() bool {
 }
 
 // callWithRetries repeats call on the next node until it succeeds, fails permanently or ctx
-// ends. The first retry is immediate. A timeout matches client.ErrUnavailable.
+// ends. The first retry is immediate. A timeout matches client.ErrUnavailable. A full queue matches client.ErrOverloaded,
+// and is not retried, so that the load sends fewer requests at a time.
 func (c *unaryClient) callWithRetries(ctx context.Context, call func(parakvv1.KeyValueClient) error) error {
 	const maxBackoffShift = 3
 	for retryCount := 0; ctx.Err() == nil; retryCount++ {
-		if err := call(c.getNextNode()); err == nil || !classifyUnaryError(err).isRetryable() {
+		err := call(c.getNextNode())
+		if err == nil {
+			return nil
+		}
+		switch failure := classifyUnaryError(err); {
+		case failure.detail.GetIsQueueFull():
+			return fmt.Errorf("%w: %w", client.ErrOverloaded, err)
+		case !failure.isRetryable():
 			return err
 		}
 		if retryCount > 0 {

@@ -166,3 +166,8 @@ type State struct {
 func (c *Controller[Request]) GetState() State {
 	return State{Window: c.window.size, ActiveCount: c.window.activeCount, QueueLength: len(c.queue)}
 }
+
+// IsOverloaded reports whether the excess of the requests is rejected at once.
+func (c *Controller[Request]) IsOverloaded(now time.Duration) bool {
+	return c.overload.isOverloaded(now)
+}

@@ -26,6 +26,7 @@ type Frontend struct {
 
 	buffers bufferBudget
 	uploads uploadLimiter
+	shedder callShedder
 }
 
 // SetBudgetScale reduces the memory for the input and output of clients. It must precede the first connection.

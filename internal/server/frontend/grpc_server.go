@@ -13,6 +13,9 @@ import (
 	"google.golang.org/grpc/tap"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/network/poller"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
 )
@@ -73,16 +76,33 @@ func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Conte
 	if err != nil {
 		return ctx, err
 	}
+	isCounted, err := f.shedder.startCall(poller.ReadClock(), call.FullMethodName, f.getAdmissionState())
+	if err != nil {
+		f.Metrics.Count(metrics.RequestShed)
+		return ctx, err
+	}
 	f.callCount.Add(1)
 	connection.callCount.Add(1)
 	context.AfterFunc(ctx, func() {
 		f.callCount.Add(-1)
 		connection.callCount.Add(-1)
+		if isCounted {
+			f.shedder.endCall()
+		}
 	})
 	if method := call.FullMethodName; strings.HasPrefix(method, "/"+parakvv1.KeyValue_ServiceDesc.ServiceName+"/") && method != parakvv1.KeyValue_Multiplex_FullMethodName {
 		ctx = f.uploads.startUpload(ctx)
 	}
 	return connection.trackCall(ctx), nil
+}
+
+// getAdmissionState returns the zero value until the node runs.
+func (f *Frontend) getAdmissionState() node.AdmissionState {
+	b, err := f.GetBackend()
+	if err != nil {
+		return node.AdmissionState{}
+	}
+	return b.node.GetAdmissionState()
 }
 
 // checkClusterID takes the values of parakvv1.ClusterIDMetadataKey. Before the node runs, the handlers reject calls themselves.
