@@ -58,7 +58,7 @@ func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDire
 		ToleratedStall: n.config.ToleratedStall,
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)
-	c.warmUp.isActive.Store(stored.incarnation > 1)
+	c.warmUp.isActive.Store(stored.incarnation > 1 || c.hasJoinedInThisRun)
 	c.createTasks(storedDirectory)
 	return c
 }

@@ -30,6 +30,12 @@ No message changed, and no answer depends on the delay: a longer promise is alwa
 
 **The cost** is a slower failover in a congested cluster. In virtual time, with nodes that run 2 ms of every 60 and without reports of silence, a zone's power loss delays a transfer by 2.1 s instead of 1.6.
 
+## Growth
+
+The growth from 9 to 18 nodes has no collapse of its own: moves raise the CPU time per transfer by up to a half and saturate the disk, so it meets a shortage early. One trace had a second fault.
+A node publishes a directory with a new node only after a flush of its store, and cannot respond to that node before. The new node took clients at once, and on a busy disk their transfers waited for up to 2.9 s.
+It now reports itself as slow to clients until every peer has replied, for at most 10 s.
+
 ## Wrong guesses
 
 | Guess | Result |

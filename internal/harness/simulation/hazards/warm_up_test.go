@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -77,4 +78,25 @@ func TestShortPauseStartsNoWarmUp(t *testing.T) {
 	follower.Resume()
 	s.runFor(10 * time.Millisecond)
 	requireEqual(s, "is_slow", follower.GetNode().IsSlowForClients(), false)
+}
+
+func TestJoinedNodeIsSlowForClientsUntilAllPeersRespond(t *testing.T) {
+	const flushTime = 3 * time.Second
+	s := startScript(t)
+	systemLeader, err := s.cluster.FindLeaseholder(kv.SystemGroupID, stepTimeout)
+	s.requireSuccess(err)
+	leader := s.awaitLeaseholder(bob).Host
+	requireEqual(s, "leads the system group", leader == systemLeader, false)
+	leader.BackgroundDelay = flushTime
+	joined := s.cluster.AddHost(s.coordinator.Zone)
+	s.waitUntil("the node is ready", func() bool { return joined.GetNode() != nil && joined.GetNode().IsReady() })
+	s.runFor(flushTime / 3)
+	requireEqual(s, "is listed by the leaseholder", leader.GetNode().GetDirectory().FindNode(joined.GetID()) != nil, false)
+	requireEqual(s, "is_slow", joined.GetNode().IsSlowForClients(), true)
+
+	leader.BackgroundDelay = 0
+	s.waitUntil("the node has warmed up", func() bool { return !joined.GetNode().IsSlowForClients() })
+	credit := s.submitBatch(joined, makeAdd(bob, 10))
+	credit.requireCommit()
+	requireBelow(s, "commit_latency", credit.Completed-credit.Submitted, 20*time.Millisecond)
 }
