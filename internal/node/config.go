@@ -87,7 +87,7 @@ type Config struct {
 	ReadDiskUsage func() (vfs.DiskUsage, error)
 	// ReadThreadTime is as in replica.Config.
 	ReadThreadTime func() time.Duration
-	// SleepInBackground blocks a background task for a duration, or until the node stops. With nil, copies of replicas ignore the disk's congestion.
+	// SleepInBackground blocks a background task for a duration, or until the node stops. Nil returns at once, as virtual time needs.
 	SleepInBackground func(time.Duration)
 	// SpanSizes measures the ranges. Nil selects Store.
 	SpanSizes rangestatistics.Store
@@ -105,6 +105,9 @@ func (c Config) applyDefaults() Config {
 	c.MaxActiveRequests = cmp.Or(c.MaxActiveRequests, 16_384)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.SpanSizes = cmp.Or[rangestatistics.Store](c.SpanSizes, c.Store)
+	if c.SleepInBackground == nil {
+		c.SleepInBackground = func(time.Duration) {}
+	}
 	if c.Metrics == nil {
 		c.Metrics = metrics.New()
 	}

@@ -103,7 +103,9 @@ func (c *controlLoop) sampleLagIfDue() {
 
 // waitForCopy is replica.Config.WaitForCopy.
 func (n *Node) waitForCopy(byteCount int) {
-	if wait := n.diskCongestion.ReserveCopyBytes(n.environment.ReadMonotonic(), byteCount); wait > 0 && n.config.SleepInBackground != nil {
+	wait, isLimited := n.diskCongestion.ReserveCopyBytes(n.environment.ReadMonotonic(), byteCount)
+	if isLimited {
+		n.config.Metrics.Count(metrics.SnapshotChunkPaced)
 		n.config.SleepInBackground(wait)
 	}
 }

@@ -105,6 +105,7 @@ var (
 	SnapshotStateInstalled = defineEvent("snapshot_state_installed")
 	SnapshotBlockReused    = defineEvent("snapshot_block_reused")
 	SnapshotByteReceived   = defineEvent("snapshot_byte_received")
+	SnapshotChunkPaced     = defineEvent("snapshot_chunk_paced")
 	CatchUpPaced           = defineEvent("catch_up_paced")
 )
 

@@ -35,17 +35,17 @@ type copyLimit struct {
 }
 
 // ReserveCopyBytes returns how long a chunk of byteCount must wait, given the time of UpdateShare. Any goroutine may call it.
-func (c *Controller) ReserveCopyBytes(now time.Duration, byteCount int) (wait time.Duration) {
+func (c *Controller) ReserveCopyBytes(now time.Duration, byteCount int) (wait time.Duration, isLimited bool) {
 	l := &c.copies
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.reservedBytes += byteCount
 	if l.bytesPerSecond == 0 {
-		return 0
+		return 0, false
 	}
 	startAt := min(max(l.nextChunkAt, now-copyBurst), now+maxCopyWait)
 	l.nextChunkAt = startAt + time.Duration(float64(byteCount)/l.bytesPerSecond*float64(time.Second))
-	return max(startAt-now, 0)
+	return max(startAt-now, 0), true
 }
 
 // updateLimit halves the rate of the copies on a congested disk, and otherwise raises their limit.

@@ -18,7 +18,8 @@ func (d *testDisk) runCopy(duration time.Duration, diskMebibytesPerSecond float6
 	for range duration / updateInterval {
 		chunkCount := 0.0
 		for startAt := d.now; startAt < d.now+updateInterval && chunkCount < maxChunksPerStep; chunkCount++ {
-			startAt += d.controller.ReserveCopyBytes(startAt, chunkBytes)
+			wait, _ := d.controller.ReserveCopyBytes(startAt, chunkBytes)
+			startAt += wait
 		}
 		syncDuration := usualSync
 		if chunkCount/updateInterval.Seconds() > diskMebibytesPerSecond {
@@ -57,7 +58,7 @@ func TestWaitOfAChunkIsBounded(t *testing.T) {
 	disk.runSyncs(time.Second, congestedSync)
 	var wait time.Duration
 	for range 1000 {
-		wait = disk.controller.ReserveCopyBytes(disk.now, chunkBytes)
+		wait, _ = disk.controller.ReserveCopyBytes(disk.now, chunkBytes)
 	}
 	if wait != maxCopyWait {
 		t.Errorf("wait=%s, expected %s", wait, maxCopyWait)

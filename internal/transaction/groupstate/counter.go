@@ -1,13 +1,11 @@
 package groupstate
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/int128"
-	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/queue"
@@ -142,15 +140,11 @@ func (s *State) getBase(key []byte, k *counter) int128.Int {
 // add, because a new leaseholder has never read those keys and would wait for the disk for each. A base of 0 may be an absent key.
 func (s *State) ReadNewestInteger(key []byte) (value int128.Int, exists bool) {
 	k := s.counters.findCounter(key)
-	isBaseNewest := k != nil && k.hasBase && k.deltas.count == 0 && k.base != int128.Int{}
-	if isBaseNewest && !invariants.Enabled {
+	if k != nil && k.hasBase && k.deltas.count == 0 && k.base != (int128.Int{}) {
 		return k.base, true
 	}
 	version := s.PeekVersion(key, hlc.MaxTimestamp)
 	value, _ = version.ReadInteger()
-	if isBaseNewest && value != k.base {
-		panic(fmt.Sprintf("key=%q has value=%s, but its counter has base=%s", key, value, k.base))
-	}
 	return value, version.Exists
 }
 

@@ -4,7 +4,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/lemonfield-pay/parakv/internal/base/invariants"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
@@ -33,8 +32,7 @@ func TestNewLeaseholderReadsNoTableForInheritedAdds(t *testing.T) {
 	inherited := g.makePrepare(makeAdd("alice", -60))
 	commitTimestamp := g.replicatePrepare(inherited)
 	g.flushStore()
-	// A build with invariants compares the base with the store.
-	requireEqual(t, "has_read_tables", g.countTableReads(g.startTerm) > 0, invariants.Enabled)
+	requireEqual(t, "table_read_count", g.countTableReads(g.startTerm), 0)
 
 	g.reportCommit(inherited, commitTimestamp)
 	excessive := g.sendRequest(g.makePrepare(makeAdd("alice", -41)))

@@ -49,6 +49,33 @@ func TestCopyUsesBothPeersAndRepeatsNoKeys(t *testing.T) {
 	requireBelow(s, "row_bytes", countRowBytes(rows), bulkBytes*21/20)
 }
 
+func TestCopyIsPacedOnlyWhileTheSyncsOfOneSideAreSlow(t *testing.T) {
+	for _, slowSide := range []string{"neither", "sources", "receiver"} {
+		t.Run(slowSide, func(t *testing.T) {
+			s := startScriptWith(t, simulation.Config{RetainedLogBytes: 64 << 10, OmitsSchedulingStalls: true})
+			leader, receiver, follower := s.getInitialMembers(bob)
+			killHosts(receiver)
+			s.commitBulkRows()
+			rows := s.holdMessages(messages{class: snapshotRows, key: bob, to: receiver})
+			s.restartHosts(receiver)
+			rows.awaitMessage()
+			commitForASecond := func() {
+				for endAt := s.cluster.Now() + time.Second; s.cluster.Now() < endAt; {
+					s.commitBatch(makeAdd(bob, 1))
+				}
+			}
+			commitForASecond()
+			for _, host := range map[string][]*simulation.Host{"sources": {leader, follower}, "receiver": {receiver}}[slowSide] {
+				host.SyncDelay += 5 * time.Millisecond
+			}
+			commitForASecond()
+			rows.releaseMessages()
+			s.awaitRows(receiver)
+			requireEqual(s, "is_paced", s.countEvents("snapshot_chunk_paced") > 0, slowSide != "neither")
+		})
+	}
+}
+
 func TestInterruptedCopyKeepsItsProgress(t *testing.T) {
 	for name, interruptCopy := range map[string]func(s *script, receiver *simulation.Host){
 		"the receiver crashes": func(s *script, receiver *simulation.Host) {
