@@ -100,6 +100,7 @@ The [design decisions](../README.md) have their own index.
 - [A learner behind a slow link was never promoted](replication/lagging-learner-is-never-promoted.md)
 - [A large commit on a slow link deposed healthy leaders](replication/large-commit-on-slow-link-deposes-leaders.md)
 - [Later large writes kept a stalled leader](replication/later-large-writes-keep-a-stalled-leader.md)
+- [A learner escaped the repair of its group](replication/learner-escapes-a-repair.md)
 - [A leader that could not replicate kept its leases](replication/leader-that-cannot-replicate-keeps-its-leases.md)
 - [A leaseholder whose disk stalled on reads kept its leases](replication/leaseholder-with-stalled-disk-reads-keeps-leases.md)
 - [Leases lapsed on equally slow disks](replication/leases-lapse-on-equally-slow-disks.md)

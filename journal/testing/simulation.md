@@ -113,3 +113,21 @@ exceeded the minute allowed for convergence. The product was right. Such a host 
 
 Two expected failures once ran seeds 50000934 and 50001638. Any change to a node could make them pass or fail differently, so scripts replaced them, with the fixes of
 [the ambiguous commit](../bugs/transactions/forwarded-commit-is-ambiguous-with-contact.md) and [the slow scan](../bugs/transactions/wide-scan-is-slow-without-a-fault.md).
+
+## The cost of a seed
+
+Sixteen seeds and their restores took 144 s of CPU time with `-tags invariants` on a busy machine. Each figure is one run.
+
+| Change | Gain |
+|---|---|
+| Released memory is poisoned with copies instead of single bytes | 144 s to 81 s |
+| A build whose copy of Pebble omits the stack from its message about an unclosed table. The check remains | That stack took 22% of the rest, and a lock of the whole process. The repository keeps the unchanged module |
+| `GOGC=400` or `800` instead of 100, in one process per core | 3 and 6%, for 1.6 and 4.3 times the memory |
+
+A seed then takes about 3.7 s. The remaining profile is flat, apart from 15% for poisoning and clearing write buffers that are sized for 256 MiB.
+
+## A seed that meets a known issue
+
+In seed 60003166 of 8a1f6799, two commits are ambiguous while two zones have been up for over 2 s. One voter of their record's group had lost power before the
+other two stopped, and the third was cut off after the restart. That is the known issue "Two running replicas can wait for the third". The checker was left as it is,
+because excusing that wait could hide a longer one.

@@ -15,6 +15,7 @@
 //     voter has it, unless a voter without it may have collected its deletion. The operator decides those.
 //   - V5. While a group has a difference, it keeps its ranges and its working voters, and a voter
 //     that lacks rows avoids the lease. That ends only after the repairs are flushed.
+//   - V6. A learner may have copied a difference. So from the first one on, a pass treats the learners as voters too.
 //
 // # Routes
 //

@@ -60,9 +60,13 @@ type pass struct {
 }
 
 func (v *Verifier) newPass(group kv.GroupID, config passConfig) *pass {
-	p := &pass{passConfig: config, verifier: v, group: group, voters: makeVoterSet(v.loop.Directory.Groups[group].Replicas)}
+	p := &pass{passConfig: config, verifier: v, group: group, voters: makeVoterSet(v.listReplicas(group))}
 	p.resetCursor()
 	return p
+}
+
+func (v *Verifier) listReplicas(group kv.GroupID) []kv.ReplicaID {
+	return slices.Sorted(slices.Values(v.loop.Directory.Groups[group].Replicas))
 }
 
 func (p *pass) resetCursor() {
@@ -146,7 +150,7 @@ func (p *pass) callVoters(makeRequest func(index int) request, onServed func()) 
 func (p *pass) observeResponses() string {
 	latest := p.voters.findLatestVoters()
 	if len(latest) == 0 {
-		latest = p.verifier.loop.Directory.Groups[p.group].Replicas
+		latest = p.verifier.listReplicas(p.group)
 	}
 	if next := makeVoterSet(latest); len(latest) > 0 && !slices.Equal(next.ids, p.voters.ids) {
 		p.voters = next

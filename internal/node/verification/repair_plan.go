@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
@@ -198,10 +199,11 @@ func (c rowCopies) hasConflictingValue(reference *mvcc.StoredRow) bool {
 	return slices.ContainsFunc(c, func(row *mvcc.StoredRow) bool { return hasKey(row, reference.Key) && !isEqual(row, reference) })
 }
 
-// findMajority returns a row with key that two replicas store, or nil.
+// findMajority returns a row with key that two voters store, or nil. A learner's row is only a copy of one of theirs.
 func (c rowCopies) findMajority(key []byte) *mvcc.StoredRow {
-	for index, row := range c {
-		if hasKey(row, key) && slices.ContainsFunc(c[index+1:], func(other *mvcc.StoredRow) bool { return isEqual(other, row) }) {
+	voters := c[:min(len(c), directory.ReplicaCount)]
+	for index, row := range voters {
+		if hasKey(row, key) && slices.ContainsFunc(voters[index+1:], func(other *mvcc.StoredRow) bool { return isEqual(other, row) }) {
 			return row
 		}
 	}

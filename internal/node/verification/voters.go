@@ -11,14 +11,14 @@ import (
 
 // voterSet is what a pass knows of its group's voters.
 type voterSet struct {
-	// ids are sorted. They start as the replicas that the directory lists.
+	// ids are as replica.RowState.Voters. They start as the replicas that the directory lists.
 	ids []kv.ReplicaID
 	// responses has the latest response of each voter, or nil.
 	responses []*response
 }
 
 func makeVoterSet(ids []kv.ReplicaID) voterSet {
-	return voterSet{ids: slices.Sorted(slices.Values(ids)), responses: make([]*response, len(ids))}
+	return voterSet{ids: ids, responses: make([]*response, len(ids))}
 }
 
 func (s *voterSet) listNodes() []kv.NodeID {
@@ -35,6 +35,12 @@ func (s *voterSet) findLatestVoters() (ids []kv.ReplicaID) {
 	for _, r := range s.responses {
 		if r != nil && r.state.AppliedIndex > appliedIndex {
 			appliedIndex, ids = r.state.AppliedIndex, r.state.Voters
+		}
+	}
+	// That replica omits the learners until it has the verdict.
+	for _, r := range s.responses {
+		if r != nil && len(ids) > 0 && len(r.state.Voters) > len(ids) && slices.Equal(r.state.Voters[:len(ids)], ids) {
+			ids = r.state.Voters
 		}
 	}
 	return ids

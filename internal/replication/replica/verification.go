@@ -20,7 +20,8 @@ import (
 type RowState struct {
 	ID           kv.ReplicaID
 	AppliedIndex uint64
-	// Voters are sorted.
+	// Voters are sorted. While the group has a difference, the learners follow them,
+	// because a learner may have copied the rows of a voter before its repair.
 	Voters []kv.ReplicaID
 	// Obstacle is empty, or says why the rows cannot be compared now.
 	Obstacle   string
@@ -79,8 +80,12 @@ func (h *Host) DescribeRows(group kv.GroupID) (RowState, kv.SpanSet) {
 	}
 	h.session.Commit()
 	ownership := r.state.GetOwnership()
+	compared := slices.Sorted(slices.Values(r.membership.Voters))
+	if r.verification.HasDifference {
+		compared = append(compared, slices.Sorted(slices.Values(r.membership.Learners))...)
+	}
 	return RowState{
-		ID: r.id, AppliedIndex: r.appliedIndex, Voters: slices.Sorted(slices.Values(r.membership.Voters)), Obstacle: r.describeComparisonObstacle(),
+		ID: r.id, AppliedIndex: r.appliedIndex, Voters: compared, Obstacle: r.describeComparisonObstacle(),
 		Generation: ownership.GetGeneration(), Complete: r.state.GetCompleteTimestamp(), Threshold: r.state.GetThreshold(),
 		Horizons: h.config.Store.GetHorizons(), LacksSpace: r.lacksSpaceForRows(),
 	}, ownership.Spans

@@ -183,6 +183,49 @@ func TestVoterWithTheOnlyCopyOfAnOldRowStaysUntilTheOperatorDecides(t *testing.T
 	s.requireSuccess(s.checkSavings())
 }
 
+// startLearnerCopy returns a learner that has copied the rows of bob's group, and the hold that keeps it from being promoted.
+func (s *script) startLearnerCopy() (*simulation.Host, *capture) {
+	s.Helper()
+	learner := s.observer
+	ends := s.holdMessages(messages{class: snapshotEnds, key: bob, to: learner})
+	s.listReplica(learner)
+	ends.awaitMessage()
+	replies := s.holdMessages(messages{class: replication, key: bob, from: learner})
+	ends.releaseMessages()
+	s.runFor(stepTimeout)
+	requireEqual(s, "is_learner", containsHost(s.awaitLeaseholder(bob).Learners, learner.GetID()), true)
+	return learner, replies
+}
+
+func TestVerificationRepairsALearnerThatHasCopiedADifference(t *testing.T) {
+	for name, test := range map[string]struct {
+		damageRow func(host *simulation.Host, createdAt hlc.Timestamp)
+		choice    verification.Choice
+	}{
+		"missing row": {func(host *simulation.Host, _ hlc.Timestamp) { host.ClearRows(savingsSpan) }, verification.KeepNeither},
+		"conflicting value": {func(host *simulation.Host, createdAt hlc.Timestamp) {
+			host.EditStore(func(session *mvcc.Session) {
+				session.Put([]byte(bobSavings), kv.Version{Timestamp: createdAt, Exists: true, Value: []byte("999")})
+			})
+		}, verification.KeepRows},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			createdAt := s.commitBatch(makePut(bobSavings, "0"))
+			s.waitUntilConverged()
+			source, _, replaced := s.getInitialMembers(bob)
+			learner, replies := s.startLearnerCopy()
+			test.damageRow(source, createdAt)
+			test.damageRow(learner, createdAt)
+			s.requireVerification(savingsSpan, test.choice, 2, 0)
+			replies.releaseMessages()
+			s.awaitReplacement(bob, replaced.GetID())
+			s.transferLease(bob, learner)
+			s.requireSuccess(s.checkSavings())
+		})
+	}
+}
+
 func TestConflictingValueIsReplacedOnlyOnRequest(t *testing.T) {
 	s := startScript(t)
 	createdAt := s.commitBatch(makePut(bobSavings, "0"))
