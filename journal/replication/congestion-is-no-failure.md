@@ -30,6 +30,13 @@ No message changed, and no answer depends on the delay: a longer promise is alwa
 
 **The cost** is a slower failover in a congested cluster. In virtual time, with nodes that run 2 ms of every 60 and without reports of silence, a zone's power loss delays a transfer by 2.1 s instead of 1.6.
 
+## Separate machines
+
+On 60 machines whose hosts took 0.6 to 1.1 of their 4 cores, the rule cut the recoveries of live transactions at 50,000/s from between 450 and 970 per second to 8.
+
+One closed loop at the peak still had 170,000 pushes/s, twice its commits. Three starved leaseholders are no congestion, but nearly every transfer waits for one, so each pair of nodes spent its whole
+budget of 50 pushes/s. That budget is now 5 per second. A push that finds an abandoned transaction still earns two more. The run was not repeated.
+
 ## Growth
 
 The growth from 9 to 18 nodes has no collapse of its own: moves raise the CPU time per transfer by up to a half and saturate the disk, so it meets a shortage early. One trace had a second fault.

@@ -8,8 +8,8 @@ import (
 
 const (
 	// pushCost is the time in which a loop earns one push to each coordinator, and
-	// pushBurstCount how many it may save.
-	pushCost       = 20 * time.Millisecond
+	// pushBurstCount how many it may save. Sixty nodes have 3,600 such budgets.
+	pushCost       = 200 * time.Millisecond
 	pushBurstCount = 64
 	// A transaction of unbudgetedPushAge is pushed in any case, so that a lasting backlog
 	// cannot hide an abandoned one.

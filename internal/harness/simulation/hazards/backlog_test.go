@@ -22,6 +22,10 @@ func TestPushCountIsIndependentOfTheBacklog(t *testing.T) {
 			s.awaitLockCount(bob, transactionCount)
 			s.runFor(2 * time.Second)
 			requireBelow(s, "push_count", s.countEvents("push_sent"), 200)
+			// One starved leaseholder makes all transactions old, so every pair of nodes then sends at the lasting rate.
+			initialCount := s.countEvents("push_sent")
+			s.runFor(time.Second)
+			requireBelow(s, "push_count_per_second", s.countEvents("push_sent")-initialCount, 10)
 			s.requireEventCount("recovery_requested", 0)
 		})
 	}
