@@ -59,5 +59,5 @@ The syncs remain 8 to 9 ms of the p99. The catch-up at twice the rate may add to
 | A time slice of 100 µs for the generator's threads | Memory-backed, 5.9 and 6.5 ms against 7.5 and a noisy 12.6. On disk, 9.3 against 8.7 and 9.1. It would help no user |
 | A loop yields its dedicated core to the kernel | A wrong guess. The trace had 19 waits of kernel workers behind a node's thread, and a sync's submission can queue the disk's dispatch on the loop's core. But with 3 nodes on 4 cores, 2 of 4,104 such dispatches waited over 0.7 ms, and 1 of 3,489 with the yield |
 | Larger write buffers, or more runs before a merge | They move merges past the end of a run of 3 minutes, and save none |
-| Compress the log's batches while the disk is congested | Not built. It would save about 45 MiB/s, and is the next step. A segment would need an offset apart from its positions |
+| Compress the log's batches while the disk is congested | Not built. It would save about 45 MiB/s, and a segment would need an offset apart from its positions. [Compressing smaller entries](../storage/own-compression-paths.md#entries-from-512-bytes) later did that without a new format |
 | Flushes that yield too | Not built. A slow phase lasts for four write buffers |

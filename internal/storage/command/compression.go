@@ -13,9 +13,9 @@ import (
 // The leader compresses an entry once, which shortens two messages and three logs (journal/storage/own-compression-paths.md).
 // Compressed commands are the size of an S2 block as a varint, that block, and any padding.
 const (
-	// minCompressedCommandBytes is reached near the peak and by large writes, where the disk is the limit.
-	// Compressing all entries cost 4% of a node's CPU at 50,000 transfers/s.
-	minCompressedCommandBytes = 8 << 10
+	// minCompressedCommandBytes leaves out the entries with about one transfer's commands, which shrink by a tenth.
+	// Larger ones shrink by a fifth, for 5 µs of CPU time per transfer.
+	minCompressedCommandBytes = 512
 	// maxCompressedCommandBytes bounds how long one entry's compression delays its event loop.
 	maxCompressedCommandBytes = 128 << 10
 	// minSavedDivisor is the inverse of the smallest saving that justifies three decompressions.

@@ -27,6 +27,7 @@ func TestEntriesAreCompressedWithinLimits(t *testing.T) {
 		minPercent, maxPercent int
 	}{
 		{"partly repeated", randomText + randomText[:3000], 75, 77},
+		{"of a few transfers", randomText[:900] + randomText[:300], 75, 77},
 		{"padded", strings.Repeat("a", 100_000), 50, 50},
 		{"random", randomText, 100, 100},
 		{"short", strings.Repeat("a", minCompressedCommandBytes-10), 100, 100},
