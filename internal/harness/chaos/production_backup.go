@@ -65,8 +65,9 @@ type protection struct {
 	directory          objectstore.Directory
 	source, standby    *bulk.Cluster
 	archiver, follower *task
-	// cleanups run in reverse order.
-	cleanups []func() error
+	// cleanups run in reverse order. Those from standbyCleanupIndex on end the standby, the archiver and the follower.
+	cleanups            []func() error
+	standbyCleanupIndex int
 
 	mutex   sync.Mutex
 	summary continuous.Summary
@@ -77,7 +78,11 @@ func (r *run) startProtection(ctx context.Context) (*protection, error) {
 	p := &protection{run: r, directory: objectstore.Directory(filepath.Join(r.cluster.GetDirectory(), "backup"))}
 	err := runSteps(
 		func() (err error) { p.source, err = p.connectForBulk(ctx, r.cluster); return err },
-		func() (err error) { p.standby, err = p.startTarget(ctx); return err },
+		func() (err error) {
+			p.standbyCleanupIndex = len(p.cleanups)
+			p.standby, err = p.startTarget(ctx)
+			return err
+		},
 		func() error { return p.startBackup(ctx) },
 		func() error { return p.startFollower(ctx) },
 	)
@@ -87,10 +92,13 @@ func (r *run) startProtection(ctx context.Context) (*protection, error) {
 	return p, nil
 }
 
-func (p *protection) close() (err error) {
-	for _, cleanup := range slices.Backward(p.cleanups) {
+func (p *protection) close() error { return p.closeFrom(0) }
+
+func (p *protection) closeFrom(firstIndex int) (err error) {
+	for _, cleanup := range slices.Backward(p.cleanups[firstIndex:]) {
 		err = errors.Join(err, cleanup())
 	}
+	p.cleanups = p.cleanups[:firstIndex]
 	return err
 }
 
@@ -176,13 +184,19 @@ func (p *protection) stopBackup(ctx context.Context) error {
 func (p *protection) compareWithSource(ctx context.Context) error {
 	p.reportStage("promoting the standby and restoring the backup")
 	p.report.BackupMetrics = p.metrics
+	// The restore runs also if the standby has failed, and gets the standby's disk space.
+	return errors.Join(p.compareStandby(ctx), p.closeFrom(p.standbyCleanupIndex), p.compareRestore(ctx))
+}
+
+func (p *protection) compareStandby(ctx context.Context) error {
 	_, err := continuous.Promote(ctx, p.standby, continuous.PromoteOptions{OpenStore: func(continuous.Origin) (objectstore.Store, error) { return p.directory, nil }})
 	if err != nil {
 		return fmt.Errorf("promote the standby: %w", err)
 	}
-	if err := p.compareTarget(ctx, "the promoted standby", p.standby); err != nil {
-		return err
-	}
+	return p.compareTarget(ctx, "the promoted standby", p.standby)
+}
+
+func (p *protection) compareRestore(ctx context.Context) error {
 	source, err := continuous.OpenSource(ctx, p.directory)
 	if err != nil {
 		return err

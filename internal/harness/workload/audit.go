@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -35,6 +36,11 @@ func (r *run) auditBalances(ctx context.Context, db *client.DB, recordLatency fu
 		}
 		result.summary.addAmount(owner, balance)
 	})
+	if errors.Is(err, client.ErrHistoryExpired) {
+		// The run fails, but its other checks still have a result.
+		r.violations.addViolation("the audit did not finish within the history retention: %v", err)
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("read the audit snapshot at timestamp=%d: %w", result.timestamp, err)
 	}
