@@ -71,6 +71,9 @@ type Config struct {
 	// AlternatesShardMerge merges and splits the shards whatever their load. It is for
 	// the simulation, whose loops take no time, and gains a server nothing.
 	AlternatesShardMerge bool
+	// IgnoresNodeIDOffset makes the node issue timestamps and run IDs as v0.1.0 does. It is for the simulation
+	// of a rollback, and gains a server nothing (journal/backup/timestamps-name-their-cluster.md).
+	IgnoresNodeIDOffset bool
 	// ReplaceResponse, if set, returns what a client gets instead of the response to a started request.
 	// Every loop calls it. Package parakvtest loses responses with it.
 	ReplaceResponse func(*parakvv1.Request, *parakvv1.Response) *parakvv1.Response

@@ -25,6 +25,8 @@ type controlLoop struct {
 
 	// isCheckingRollback is set while handleRollbackProof waits for a load report.
 	isCheckingRollback bool
+	// isAdmittingPlainNodeIDs is set while the change of admitPlainNodeIDsIfDue is proposed.
+	isAdmittingPlainNodeIDs bool
 
 	livenessDueAt      time.Duration
 	hasLivenessChanged bool
@@ -149,6 +151,7 @@ func (c *controlLoop) tick() {
 		c.replaceLogOnlyNodeIfApproved()
 		c.placer.Tick()
 		c.verifier.Tick()
+		c.admitPlainNodeIDsIfDue()
 	}
 	c.deleter.Tick()
 }

@@ -75,12 +75,6 @@ func (c *controlLoop) createLogTasks() {
 
 func (s *shard) postToHost(task func(*replica.Host)) { s.post(func() { task(s.host) }) }
 
-// storeDirectory changes the clock first, so that no request that next admits gets a timestamp with an earlier node ID offset.
-func (n *Node) storeDirectory(next *directory.Directory) {
-	n.clock.SetNodeIDOffset(next.Maintenance.GetNodeIDOffset())
-	n.directory.Store(next)
-}
-
 func (n *Node) publishDirectory(next *directory.Directory) {
 	n.storeDirectory(next)
 	n.liveness.SetDirectory(next)

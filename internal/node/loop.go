@@ -73,7 +73,7 @@ func newLoop(n *Node, index int, handler eventHandler) *loop {
 	l.context = &eventloop.Context{
 		NodeID: n.id, Incarnation: n.run.Incarnation, LoopIndex: index,
 		ReadMonotonic: n.environment.ReadMonotonic, Clock: n.clock, Liveness: n.liveness, Directory: n.GetDirectory(), Version: n.GetDirectory().ActiveVersion,
-		Random: rand.New(rand.NewPCG(n.run.ID, uint64(index))), Metrics: n.config.Metrics.GetLoopStripe(index), Logger: n.config.Logger,
+		Random: rand.New(rand.NewPCG(n.randomSeed, uint64(index))), Metrics: n.config.Metrics.GetLoopStripe(index), Logger: n.config.Logger,
 		PieceBytes: cmp.Or(n.config.PieceBytes, eventloop.DefaultPieceBytes), Send: l.send, RequestRoutes: n.requestRoutes, RunInBackground: l.runInBackground,
 	}
 	l.ownRunner = newRunner(l)

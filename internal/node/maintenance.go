@@ -91,6 +91,9 @@ func (n *Node) changeRestoreState(observedVersion, restoreID uint64, isClosed bo
 		if !isClosed && current.Maintenance.RestoreID == 0 {
 			return next, nil
 		}
+		if !isClosed && n.needsPlainNodeIDs(next) {
+			next.AdmitPlainNodeIDs()
+		}
 		failure = n.advanceClockForRestore(minClusterTime)
 		if failure == nil {
 			n.clock.Observe(next.Maintenance.HistoryStart)

@@ -32,6 +32,9 @@ type Node struct {
 	liveness    *liveness.Tracker
 	log         *raftlog.Log
 	directory   atomic.Pointer[directory.Directory]
+	// randomSeed is that of the run. hasIgnoredOffset is set if the previous run issued timestamps without the node ID offset.
+	randomSeed       uint64
+	hasIgnoredOffset bool
 
 	// loops has the shards and then the control loop.
 	loops    []*loop

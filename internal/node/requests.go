@@ -64,7 +64,7 @@ func (n *Node) CreateTransactionID(request *parakvv1.CreateTransactionIdRequest)
 
 func (n *Node) makeTransactionID(recordKey []byte, timeout time.Duration) []byte {
 	var source rand.PCG
-	source.Seed(n.run.ID, n.requestSerial.Add(1))
+	source.Seed(n.randomSeed, n.requestSerial.Add(1))
 	return parakvv1.TransactionID{
 		ClusterID: n.GetDirectory().ClusterID, NodeID: uint32(n.id), Incarnation: coordinator.GetClientIncarnation(n.run.Incarnation),
 		DeadlineMicroseconds: n.clock.Peek().Add(parakvv1.GetMinClusterDuration(timeout)).Microseconds(), Nonce: source.Uint64(), RecordKey: recordKey,

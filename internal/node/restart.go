@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -37,7 +36,7 @@ func Open(config Config) (opened *Node, err error) {
 	}
 	stored.incarnation++
 	n := &Node{config: config, environment: config.Environment, id: stored.id}
-	n.run = wire.Run{Incarnation: stored.incarnation, ID: rand.New(rand.NewPCG(config.Seed, uint64(stored.incarnation))).Uint64() | 1}
+	n.chooseRun(stored.incarnation)
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.storeDirectory(cached)
 	n.requestBudget, n.memoryBudget = newRequestBudget(config.BudgetScale), coordinator.NewMemoryBudget(config.BudgetScale)
@@ -98,6 +97,7 @@ func (n *Node) restore() error {
 	if err != nil {
 		return convertReplayError(err)
 	}
+	n.hasIgnoredOffset = isRunWithoutOffset(previous.ID) && n.GetDirectory().Maintenance.GetNodeIDOffset() != 0
 	stored, end := &n.control.identity, n.log.GetEndPosition()
 	if end < stored.logPosition || latest.generation > stored.generation {
 		return fmt.Errorf("%w: the log ends at position %d and follows checkpoint %d, but the store has checkpoint %d at position %d",

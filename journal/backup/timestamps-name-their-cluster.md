@@ -43,5 +43,17 @@ Twelve bits cannot name every cluster. `parakv-cluster-id` covers the first thre
 - Two clusters that are not source and restore of each other are told apart by chance. For two restores of one backup with 9 nodes each, about 1 position in 60 passes.
   Clusters that were never restored all have offset 0, and so does one that got a single backup without rows, which changes nothing.
 - A time is a valid position on every cluster. A consumer that stores its `--until` time has a position that no cluster issued, and the feed after that time is complete.
-- A node of 96e42872 ignores the offset. If a cluster that this release has restored runs such a node, newer nodes refuse the timestamps that it issues. That is an error, and no wrong answer.
-  A cluster version would exclude it, at the price of no rollback for any new cluster.
+- A restored cluster in which a node has run v0.1.0 accepts the timestamps of a source without an offset from then on, as v0.1.0 does.
+
+## A rollback to v0.1.0
+
+That release ignores the offset. The first fix only warned of it in the changelog. A model that wrote none of the code then rolled a restored cluster back, as the manual permits:
+the newer nodes refused the older ones' timestamps for ever, which ended two consumers and failed about 500 reads in 40 s.
+
+| Option | Verdict |
+|---|---|
+| A cluster version for the offset | The regular way, but version 2 also changes the entry and store formats, and no new cluster could roll back |
+| A marker at which v0.1.0 exits | Breaks the promised rollback, and a promotion in the middle of an upgrade |
+| Accept plain node IDs once such a member is seen | Chosen. Run IDs of v0.1.0 are always odd, so even ones mark this release in every frame. The directory records it as a command with a new subject, which v0.1.0 preserves |
+
+The record is made only while the cluster has an offset, so a standby that was upgraded before its promotion keeps the protection. `hazards/node_id_offset_test.go` has the four cases.

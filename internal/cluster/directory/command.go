@@ -30,6 +30,9 @@ const (
 // ExpirySubject is the Command.Subject of the expiry rules.
 const ExpirySubject = firstHoldSubject + holdSubjectCount
 
+// plainNodeIDsSubject has a command once a member of a restored cluster has ignored the node ID offset.
+const plainNodeIDsSubject = ExpirySubject + 1
+
 // GetHoldSubject returns the Command.Subject of the history hold with holdID.
 func GetHoldSubject(holdID uint64) kv.NodeID {
 	return firstHoldSubject + kv.NodeID(holdID%holdSubjectCount)

@@ -37,8 +37,17 @@ func (d *Directory) makeHistoryStart(restoreID uint64, now hlc.Timestamp) hlc.Ti
 
 // HasIssuerOf reports whether timestamp can come from a clock of this cluster, also after a change by 1.
 func (d *Directory) HasIssuerOf(timestamp hlc.Timestamp) bool {
-	return int(timestamp.GetIssuer(d.Maintenance.GetNodeIDOffset())) <= len(d.Nodes)+spareNodeIDCount
+	maxNodeID := uint32(len(d.Nodes) + spareNodeIDCount)
+	return timestamp.GetIssuer(d.Maintenance.GetNodeIDOffset()) <= maxNodeID || (timestamp.NodeID() <= maxNodeID && d.AcceptsPlainNodeIDs())
 }
+
+// AcceptsPlainNodeIDs reports whether the cluster may have issued timestamps without an offset since its HistoryStart.
+func (d *Directory) AcceptsPlainNodeIDs() bool {
+	return d.Maintenance.GetNodeIDOffset() == 0 || d.getCommandVersion(plainNodeIDsSubject) != 0
+}
+
+// AdmitPlainNodeIDs records in an unpublished successor that a member ignores the offset. That is permanent.
+func (d *Directory) AdmitPlainNodeIDs() { d.putCommand(plainNodeIDsSubject) }
 
 // CheckTimestampOrigin returns an error if the parameter with name is neither a converted time nor a timestamp of this cluster.
 func (d *Directory) CheckTimestampOrigin(name string, timestamp hlc.Timestamp) *parakvv1.Error {

@@ -37,6 +37,8 @@ type Host struct {
 	FreeDiskBytes uint64
 	// HasNextRelease selects the binary of the next start: one that also supports clusterversion.Rehearsal.
 	HasNextRelease bool
+	// IgnoresNodeIDOffset is the field of node.Config for the next start.
+	IgnoresNodeIDOffset bool
 
 	cluster   *Cluster
 	address   string

@@ -128,6 +128,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		Store:                p.store,
 		Log:                  logOptions,
 		SupportedVersions:    p.host.getSupportedVersions(),
+		IgnoresNodeIDOffset:  p.host.IgnoresNodeIDOffset,
 		ShardCount:           c.config.ShardCount,
 		Seed:                 c.random.Uint64(),
 		Logger:               c.tracer.newLogger(p.host),
