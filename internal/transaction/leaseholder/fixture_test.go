@@ -36,6 +36,7 @@ type testGroup struct {
 	state       *groupstate.State
 	store       *mvcc.Store
 	session     *mvcc.Session
+	services    *leaseholder.Services
 	leaseholder *leaseholder.Leaseholder
 
 	hasLease  bool
@@ -69,6 +70,7 @@ func startGroupWithStore(t *testing.T, options mvcc.Options) *testGroup {
 	g.loop.Send = g.recordMessage
 	g.loop.Clock.Observe(hlc.MakeTimestamp(2_000_000_000_000_000, 1))
 	g.state = groupstate.NewInitial(groupstate.NewWorkspace(session, g.loop.Metrics, g.loop.PieceBytes), []kv.Span{{}})
+	g.services = &leaseholder.Services{Context: g.loop.Context, Router: router.New(g.loop.Context)}
 	g.startTerm()
 	return g
 }
@@ -79,7 +81,7 @@ func (g *testGroup) startTerm() {
 		g.leaseholder.Close()
 	}
 	g.proposed = nil
-	g.leaseholder = leaseholder.New(&leaseholder.Services{Context: g.loop.Context, Router: router.New(g.loop.Context)}, groupID, g, g.state)
+	g.leaseholder = leaseholder.New(g.services, groupID, g, g.state)
 }
 
 // HasLease implements leaseholder.Replica, as do the methods up to AreFollowersHealthy.

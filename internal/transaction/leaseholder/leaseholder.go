@@ -221,7 +221,10 @@ func (l *Leaseholder) Close() {
 	for _, acknowledgement := range l.next.acknowledgements {
 		l.Context.RedirectAcknowledgement(l.group, &acknowledgement)
 	}
-	for _, p := range l.participantOrder {
-		l.cancelRecovery(p.participant)
+	// The loop's slabs outlive the term, and an object that is not freed would keep its whole lock table alive.
+	for len(l.participantOrder) > 0 {
+		p := l.participantOrder[len(l.participantOrder)-1].participant
+		l.locks.Release(&p.Owner, false)
+		l.freeParticipant(p)
 	}
 }

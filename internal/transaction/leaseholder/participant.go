@@ -124,6 +124,11 @@ func (l *Leaseholder) releaseParticipant(p *participant) {
 		// They queued behind a request of p that ended without a lock, and must not refer to the recycled p.
 		l.locks.Release(&p.Owner, false)
 	}
+	l.freeParticipant(p)
+}
+
+// freeParticipant recycles p, which has no locks and no waiters.
+func (l *Leaseholder) freeParticipant(p *participant) {
 	last := len(l.participantOrder) - 1
 	l.participantOrder[p.position], l.participantOrder[last].position = l.participantOrder[last], p.position
 	l.participantOrder[last] = orderedParticipant{}
