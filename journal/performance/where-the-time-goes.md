@@ -92,3 +92,54 @@ event loops and the client. The loops' work is in few places, while the cores th
 |---|--:|--:|--:|---|
 | Preload of 2 GB per node, by a generator on each of 60 machines | 153 s | 164 s | 176 s | Every batch waits for groups on starved machines: the cluster as a whole ran at 13 MB/s per node. In the first 40 s, a machine was 50% busy and 16% stolen, and its disk 22% busy |
 | Preload of 0.3 GB per node, 15 machines | 8.5 s | 10.2 s | 11.7 s | The last generator's machine lost 1.7 cores |
+
+## At the limits
+
+All of these are single runs of commit 96e42872, unless they name another. No check found a violation, and no node stopped by itself.
+
+### The peak
+
+A closed loop for 10 to 12 s, with a generator on every machine and under 1.3 GB per node. That is too short for steady merges.
+
+| Machines | Clients per generator | Transfers/s | CPU per transfer, µs | Stolen cores per machine | Failed |
+|--:|---|---|---|---|---|
+| 15 | 400, 400, 800 | 123,000; 94,400; 104,600 | 204, 241, 225 | 0.2, 0.4, 0.3 | 0 |
+| 60 | 300, 450 | 183,400; 214,100 | 367, 347 | 0.5, 0.6 | 6, 1 |
+| 60, a890566a without a profile | 450 | 86,400 | 631 | 0.9 | 7 |
+
+**From 15 to 60 machines the peak grows at 43 to 50% of linear, and the target is 80%.** Two things stand in the way:
+
+- **Frames.** A transfer takes 1.0 frames on 15 machines and 3.4 on 60, because every coordinator has four times as many leaders to divide a batch among. The CPU time per transfer follows.
+- **The slowest leader.** In a closed loop, the clients pile up behind it. On 60 machines the mean machine had 1.1 idle cores at the peak. In the worst run, two leaders that lost 2.4 cores
+  were the slowest node of 269 of the 300 slowest transactions. The leaseholders then sent 170,000 pushes/s for old locks, two per commit, and placement began to move replicas.
+
+### Faults at 50,000 transfers/s
+
+60 machines, cold, with `--discovery`, in one run of 150 s. No transfer failed or was ambiguous. Seconds without a fault had a p99 of 62 to 897 ms, and mostly about 120.
+
+| Event | p99 of the worst second, ms | Slowest transfer, ms |
+|---|--:|--:|
+| The kill of a leader; its restart 15 s later | 285; 175 | 463; 317 |
+| The kill of a zone; its restart 15 s later | 1,671; 1,343 | **2,687**; 1,999 |
+| The kill of a leader that returns with an empty disk | 655 | 860 |
+
+The zone's kill misses the target of 1 s. Of the slowest 1%, 392 of 861 ms were `routing`. The emptied node was ready after 65 s, at 75 MB/s.
+
+**Power loss,** which drops unsynced writes. 15 machines ran `--mixed` at 20,000/s from a sixteenth. One zone lost power for 12 s: no transfer failed, and the worst second had a p99 of 457 ms.
+Then two zones lost it, 2 s apart. The cluster served again within a second of the first one's restart. The 87,688 failed and 467 ambiguous transfers all began while no majority ran, or in the second of its return.
+The check of 9.4 million keys and 19 audits passed.
+
+**`--mixed` at 50,000/s** on 60 machines. Through the local nodes only, with 1.2 stolen cores per machine, 65,912 transfers failed in 15 s. With `--discovery` at a890566a, none failed in 30 s,
+with a p50 of 64 ms and a p99 of 342.
+
+### What did not help, and wrong guesses
+
+- **No pacing.** With `--batch-interval=1ms`, the median generator had a p50 of 55 and 42 ms and a p99 of 258 and 233. The default, alternating with it, had 52 and 41, and 300 and 231.
+  The 7 ms of pacing became time in the network and in queues, for a quarter more CPU time. In three of these runs one or two starved generators missed the start, so only the medians compare.
+- **I took the leaders' long batches for page faults or Go's scheduler.** Samples of each second show that the two slowest leaders of the cold run lost about 2 cores at those times, and their memory hardly grew.
+  Execution traces of two cold leaders had one batch above 25 ms in 16 s. A third trace found a real stall of 233 ms: a new leaseholder read the balance of every inherited add from disk, on its loop.
+  The long batches at the peak of 15 machines remain unexplained.
+- **A starved leader keeps its leases for long.** One lost over a core for 20 s before it counted as slow, at a lag of 145 ms, and accepted leases again 5 s later, still starved. The limit is
+  twice the peers' peak lag, which is high when all machines are noisy. I changed nothing, because these hosts cannot resolve the gain of another threshold.
+- **`perf` by thread** showed stalls of seconds that were none. The loop's goroutine moves between threads.
+- **A mistake of method** cost 10 minutes: a script emptied and restarted some nodes while others of the old cluster still ran, so they joined that cluster.
