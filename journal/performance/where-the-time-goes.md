@@ -132,6 +132,22 @@ The check of 9.4 million keys and 19 audits passed.
 **`--mixed` at 50,000/s** on 60 machines. Through the local nodes only, with 1.2 stolen cores per machine, 65,912 transfers failed in 15 s. With `--discovery` at a890566a, none failed in 30 s,
 with a p50 of 64 ms and a p99 of 342.
 
+### A large store
+
+Nine machines at commit 9043efcf, with `--memory-bytes` of 2.5 GB, imported 14 GB each. Half of the nine importers had finished after 271 s, and the last after 289 s. That is 50 MB/s per node.
+
+**One node ended with 20 GB, and its disk was full for 76 s.** It was slower than its peers, fell behind their retained log, installed 28 states, and received 8.4 GB of rows.
+A stream has every version since the start of the gap, so it repeats what the receiver has applied from the log since. The two copies stay until a merge reaches them, and an idle store merges nothing.
+The node's inflated estimate of its ranges also made placement move some away. Two other nodes received 1.2 and 1.4 GB, and the rest nothing.
+In the simulation, a follower that missed 0.26 MB receives 4.3 MB.
+
+This is [open](../../docs/known-issues.md#a-replica-that-catches-up-under-heavy-writes-stores-them-twice). Neither fix was built:
+
+| Option | Obstacle |
+|---|---|
+| The request names an upper bound of the gap's timestamps | It changes a peer message, and what a copied part promises for a later gap |
+| The receiver drops the rows that it has | It saves the space but not the traffic. An import that is repeated after a span was cleared must then not rely on a row that it saw before |
+
 ### What did not help, and wrong guesses
 
 - **No pacing.** With `--batch-interval=1ms`, the median generator had a p50 of 55 and 42 ms and a p99 of 258 and 233. The default, alternating with it, had 52 and 41, and 300 and 231.

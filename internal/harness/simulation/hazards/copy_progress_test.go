@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -47,6 +49,30 @@ func TestCopyUsesBothPeersAndRepeatsNoKeys(t *testing.T) {
 	s.awaitRows(receiver)
 	requireBelow(s, "a quarter of the bytes", bulkBytes/4, min(countRowBytes(fromLeader), countRowBytes(fromFollower)))
 	requireBelow(s, "row_bytes", countRowBytes(rows), bulkBytes*21/20)
+}
+
+func TestCopyOmitsTheRowsThatItsReceiverHasAppliedSinceTheGap(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: 64 << 10, SnapshotChunkBytes: 64 << 10})
+	_, receiver, _ := s.getInitialMembers(bob)
+	killHosts(receiver)
+	// These keys precede the bulk rows, and take more than the first stream.
+	const missedRowCount = 4
+	const missedValueBytes = 64 << 10
+	s.commitBatch(makePuts(bob+"/!", missedRowCount, strings.Repeat("w", missedValueBytes))...)
+	s.runFor(time.Second)
+	heldRows := s.openRowGap(receiver)
+	stateCount := s.countEvents("snapshot_state_installed")
+	s.commitBulkRows()
+	s.requireEventCount("snapshot_state_installed", stateCount)
+	heldRows.releaseMessages()
+	s.awaitRows(receiver)
+
+	var violation error
+	const missedBytes = missedRowCount * missedValueBytes
+	if receivedBytes := int(s.countEvents("snapshot_byte_received")); receivedBytes > 2*missedBytes {
+		violation = fmt.Errorf("received_bytes=%d exceeds twice missed_bytes=%d", receivedBytes, missedBytes)
+	}
+	testcheck.ExpectFailure(t, "A replica that catches up under heavy writes stores them twice", violation)
 }
 
 func TestCopyIsPacedOnlyWhileTheSyncsOfOneSideAreSlow(t *testing.T) {
