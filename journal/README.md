@@ -142,6 +142,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Measurements against the targets](performance/measurements.md)
 - [Operations other than the transfer](performance/other-operations.md)
 - [Pacing by measured queueing](performance/pacing-by-queueing.md)
+- [Transfers beside the feed, scans and a continuous backup](performance/transfers-beside-bulk-readers.md)
 - [Mechanisms without a measured gain](performance/unproven-mechanisms.md)
 - [Where the time goes](performance/where-the-time-goes.md)
 - [Halving the work per transfer](performance/work-per-transfer.md)

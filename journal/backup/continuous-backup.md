@@ -69,7 +69,7 @@ at most 2.0 s old. From the first half to the second, the peaks went from 848 to
 ## The cost to transfers, which misses its target
 
 [The page of benchmarks](../performance/benchmarks-up-to-v0.1.0.md#continuous-backup-and-standby) has the figures. Recording the feed costs 7 to 11 µs of CPU per transfer and nothing at the p99. Reading it costs
-another 35 µs, and with the backup's process the p99 more than doubles, against a target of 25%. Nothing has been tried against that yet. Two leads:
+another 35 µs, and with the backup's process the p99 more than doubles, against a target of 25%. There were two leads, which [a later entry](../performance/transfers-beside-bulk-readers.md) follows:
 
 - In a profile of 3 nodes at 10,000/s, `ChangeReader.ReadPage` took 12% of their CPU time, nearly all of it in the iteration, and the merging node's stream 0.6%. Polls 50 ms apart read each period of 66 ms
   about 2.3 times. Ending a fresh read at a period's boundary would read it once, for about 33 ms more lag.
