@@ -145,6 +145,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Transfers beside the feed, scans and a continuous backup](performance/transfers-beside-bulk-readers.md)
 - [Mechanisms without a measured gain](performance/unproven-mechanisms.md)
 - [Where the time goes](performance/where-the-time-goes.md)
+- [What stands between the p99 and its target](performance/remaining-latency.md)
 - [Halving the work per transfer](performance/work-per-transfer.md)
 
 ## Testing and code structure
