@@ -59,6 +59,8 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Garbage collection](storage/garbage-collection.md)
 - [The key filter at 100 GB and after a restart](storage/key-filter.md)
 - [Data larger than memory](storage/large-data.md)
+- [The tail of cold transfers and of a rebuild](storage/cold-tail-and-copies.md)
+- [Keeping a node within its memory](storage/memory-bound.md)
 - [Middle tiers and partitions](storage/middle-tiers-and-partitions.md)
 - [Compressing log entries, and writing table blocks without Pebble](storage/own-compression-paths.md)
 - [Which reads still ran on the event loop](storage/preloads-of-a-large-store.md)

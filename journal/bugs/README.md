@@ -159,6 +159,7 @@ The [design decisions](../README.md) have their own index.
 - [Permanent bad sectors were taken for intermittent errors](storage/bad-sectors-taken-for-intermittent-errors.md)
 - [A burst of puts passed between two disk checks](storage/burst-passes-idle-disk-check.md)
 - [A voter that caught up wrote through its disk reserve](storage/catch-up-of-voter-ignores-disk-reserve.md)
+- [An ended term kept its locks in memory](storage/ended-term-keeps-its-locks.md)
 - [A decommission waited for a receiver with a full disk](storage/copy-waits-for-full-receiver.md)
 - [A damaged key log cost a node its vote](storage/damaged-key-log-table-costs-the-vote.md)
 - [A dead node could not be decommissioned beside an exhausted disk](storage/dead-node-cannot-be-decommissioned-beside-exhausted-disk.md)
@@ -372,6 +373,7 @@ The [design decisions](../README.md) have their own index.
 
 - [Tests of the client failed in a stalled process](testing/client-tests-fail-in-a-stalled-process.md)
 - [The test of an interrupted export failed under nohup](testing/export-test-fails-under-nohup.md)
+- [A test of full disks fails in a starved process](testing/full-disk-test-fails-in-a-starved-process.md)
 - [A test of late responses lost its connection](testing/late-response-test-lost-its-connection.md)
 - [A test of the merge threshold raced with the key filter](testing/merge-threshold-test-races-with-key-filter.md)
 - [The test of an outdated copy hung on a slow disk](testing/outdated-copy-test-hangs-on-a-slow-disk.md)
