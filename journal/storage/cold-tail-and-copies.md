@@ -50,4 +50,4 @@ than a copy. **Its gain on such a disk is not measured,** and neither is the spe
 
 ## Eight reads for a statement
 
-Nothing changed. [The earlier reason](copies-as-blocks.md#what-was-not-built) holds: a scan reads a block of each run, and only fewer runs or a filter of key prefixes avoid that. The first exceeds the target for writes, and the second needs a new table format.
+Nothing changed. [The earlier reason](../replication/copies-as-blocks.md#what-was-not-built) holds: a scan reads a block of each run, and only fewer runs or a filter of key prefixes avoid that. The first exceeds the target for writes, and the second needs a new table format.
