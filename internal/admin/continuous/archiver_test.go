@@ -256,3 +256,23 @@ func TestSnapshotThatExpiredDuringAnInterruptionIsReplaced(t *testing.T) {
 	_, err = openSource(t, store).Verify(t.Context(), 2, nil)
 	testcheck.RequireNoError(t, err)
 }
+
+func TestSnapshotSucceedsAfterItsRetryDelayHasExceededTheHistoryRetention(t *testing.T) {
+	const historyRetention = 2 * time.Second
+	source, store := startCluster(t, time.Hour), objectstore.Directory(t.TempDir())
+	source.commitRandomChanges(30)
+	settings := &parakvv1.ClusterSettings{HistoryRetentionMicroseconds: new(uint64(historyRetention.Microseconds()))}
+	_, err := source.NewPlacement().SetClusterSettings(t.Context(), settings)
+	testcheck.RequireNoError(t, err)
+	// The delay doubles, so it is about as long as the outage at its end.
+	outageEnd := time.Now().Add(3 * historyRetention)
+	archive := source.startArchive(hookedStore{store, func(_ context.Context, name string) error {
+		if name == "parakv-backup.json" && time.Now().Before(outageEnd) {
+			return errors.New("the snapshot is refused")
+		}
+		return nil
+	}}, ArchiveOptions{})
+	archive.waitUntilRestorable(0)
+	_, err = openSource(t, store).Verify(t.Context(), 2, nil)
+	testcheck.RequireNoError(t, err)
+}

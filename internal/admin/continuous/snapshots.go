@@ -62,16 +62,24 @@ func (a *archiver) takeSnapshotIfDue(ctx, writing context.Context) (isReplaced b
 			return false, err
 		}
 	}
-	started := a.writer.getManifest().getLastSnapshot()
-	id, err := a.writeSnapshot(ctx, started)
-	switch {
-	case err == nil:
-		return false, a.writer.editManifest(writing, func(m *manifest) { m.getLastSnapshot().BackupID = id })
-	case errors.Is(err, client.ErrHistoryExpired):
-		return true, errors.Join(fmt.Errorf("snapshot_timestamp=%d has exceeded the history retention", started.Timestamp), a.writer.editManifest(writing, (*manifest).addSnapshot))
-	default:
+	err = a.finishLastSnapshot(ctx, writing)
+	if !errors.Is(err, client.ErrHistoryExpired) {
 		return false, err
 	}
+	a.cluster.ReportWarning(fmt.Errorf("snapshot_timestamp=%d has exceeded the history retention, and is replaced", a.writer.getManifest().getLastSnapshot().Timestamp))
+	if err := a.writer.editManifest(writing, (*manifest).addSnapshot); err != nil {
+		return true, err
+	}
+	// The replacement starts at once, because it could expire during the delay of a retry.
+	return true, a.finishLastSnapshot(ctx, writing)
+}
+
+func (a *archiver) finishLastSnapshot(ctx, writing context.Context) error {
+	id, err := a.writeSnapshot(ctx, a.writer.getManifest().getLastSnapshot())
+	if err != nil {
+		return err
+	}
+	return a.writer.editManifest(writing, func(m *manifest) { m.getLastSnapshot().BackupID = id })
 }
 
 func (a *archiver) writeSnapshot(ctx context.Context, s *snapshot) (backup.ID, error) {
