@@ -30,6 +30,32 @@ No message changed, and no answer depends on the delay: a longer promise is alwa
 
 **The cost** is a slower failover in a congested cluster. In virtual time, with nodes that run 2 ms of every 60 and without reports of silence, a zone's power loss delays a transfer by 2.1 s instead of 1.6.
 
+## Results
+
+Sixty memory-backed nodes on 24 shared cores got 37,500 transfers/s, and 144 spinning processes of the nodes' priority left them 3 to 5 cores for 10 s. The generator had a higher priority. Runs alternated, without PGO.
+
+| Version | Commits/s during the shortage | Its worst second | Failed |
+|---|---|---|---|
+| 96e42872 | 6,190; 10,540; 5,860 | 2,545; 7,963; 1,345 | 292,141; 242,902; 291,899 |
+| ac67bc10 | 9,060; 9,520; 9,460 | 5,906; 6,738; 6,879 | 267,533; 264,670; 264,960 |
+
+The old version kept falling in two of three runs, and was ahead in the other. Most failures remain, because the load is four times what those cores serve.
+
+On 32 quiet cores with 60 nodes on disk at 50,000/s, 96 spinning processes for 10 s failed 272,631, 337,533 and 279,698 transfers with 96e42872, and 249,038, 289,252 and 238,623 with ac67bc10. Every ledger was right.
+Those runs say less: the generator had the spinners' priority, and in a traced copy it was starved, and shed transfers while the nodes' queues were empty.
+
+Nine nodes on 8 cores at 110,000/s with 1 s timeouts committed 39,600, 40,100 and 42,900/s before, and 38,300, 38,500 and 45,200 after.
+
+**The parts of the rule were not measured apart,** except for the coordinators above. Each has a test in virtual time. The original run of 3 minutes was not traced itself, so these causes are those of its reproductions.
+
+### What stands in the way
+
+- Under a lasting shortage the windows shrink to about 1,200 requests, and a transfer then costs about 400 µs, against 310 with larger ones. A window that follows the timeouts instead of the delay might close that gap.
+- The clock probes between all pairs of nodes are then a fifth of the frames.
+- A killed zone of 20 nodes on one machine delays a transfer by 303 to 324 ms, against a target of 250. In a trace at 33,000/s, the kernel closed the sockets after 80 ms, and the elections ended after 120.
+  The backlog then saturated the cores for 200 ms. The slowest transfers were nearly all commits that had been sent to a dead coordinator. Their outcome query and their retry each pass through the saturated loops, where nothing has a priority.
+- The restart of that zone takes about 3 s of CPU time within 250 ms, on the cores that serve the load. The p99 of that second was 276, 399 and 243 ms, against a steady 27 to 32.
+
 ## Separate machines
 
 On 60 machines whose hosts took 0.6 to 1.1 of their 4 cores, the rule cut the recoveries of live transactions at 50,000/s from between 450 and 970 per second to 8.
