@@ -46,6 +46,9 @@ Those runs say less: the generator had the spinners' priority, and in a traced c
 
 Nine nodes on 8 cores at 110,000/s with 1 s timeouts committed 39,600, 40,100 and 42,900/s before, and 38,300, 38,500 and 45,200 after.
 
+On cores that other work shared, `chaos --scenario overload --duration 4s` with 1 s timeouts committed 28% and 41% of its earlier peak in two of ten runs of ac67bc10, which fails its check, and 55 to 117% in the others.
+Four runs of 96e42872 had 66 to 99%. Those two were not traced. Six pairs that ran both versions at once on the same cores, with 3 nodes and 1 s timeouts, showed no difference: 16,800 to 20,200/s before, and 18,000 to 20,100 after.
+
 **The parts of the rule were not measured apart,** except for the coordinators above. Each has a test in virtual time. The original run of 3 minutes was not traced itself, so these causes are those of its reproductions.
 
 ### What stands in the way
