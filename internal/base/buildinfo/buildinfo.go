@@ -9,7 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 )
 
-// Release is the number of the first section of CHANGELOG.md.
+// Release is the number of the latest release in CHANGELOG.md.
 const Release = "v0.1.0"
 
 const shortRevisionLength = 7

@@ -3,6 +3,7 @@ package linkcheck
 import (
 	"io/fs"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ var (
 	expectedFailurePattern = regexp.MustCompile(`testcheck\.ExpectFailure\(t, "([^"]+)"`)
 	testDeclarationPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 	testCitationPattern    = regexp.MustCompile("`(Test[A-Z]\\w+)`")
+	// functionLinkPattern matches a link whose text is a function and whose target is its Go file.
+	functionLinkPattern = regexp.MustCompile("\\[`(\\w+)`\\]\\(([^)]+\\.go)\\)")
 )
 
 // readFiles returns the content of each file whose name ends in suffix, by its path.
@@ -93,6 +96,26 @@ func findMissingTests(pages, testFiles map[string]string) (citations []string) {
 	return citations
 }
 
+// findMovedFunctions returns the functions that a page under docs/ links to a file that does not declare them.
+func findMovedFunctions(pages, goFiles map[string]string) (links []string) {
+	for name, content := range pages {
+		for _, match := range functionLinkPattern.FindAllStringSubmatch(content, -1) {
+			declaration := regexp.MustCompile(`(?m)^func (\(.*?\) )?` + match[1] + `\(`)
+			if strings.HasPrefix(name, "docs/") && !declaration.MatchString(goFiles[path.Join(path.Dir(name), match[2])]) {
+				links = append(links, name+" -> "+match[1])
+			}
+		}
+	}
+	return links
+}
+
+func TestEveryLinkedFunctionIsInItsFile(t *testing.T) {
+	tree := os.DirFS(repositoryRoot)
+	if links := findMovedFunctions(readFiles(t, tree, ".md"), readFiles(t, tree, ".go")); len(links) > 0 {
+		t.Errorf("missing functions:\n%s", strings.Join(links, "\n"))
+	}
+}
+
 func TestEveryPageIsInAnIndex(t *testing.T) {
 	if names := findUnindexedPages(readFiles(t, os.DirFS(repositoryRoot), ".md")); len(names) > 0 {
 		t.Errorf("pages=%q are in none of index_pages=%q", names, indexPages)
@@ -113,16 +136,17 @@ func TestEveryCitedTestExists(t *testing.T) {
 	}
 }
 
-func TestCheckersFindUnindexedPagesUnmatchedIssuesAndMissingTests(t *testing.T) {
+func TestCheckersFindEachKindOfMismatch(t *testing.T) {
 	tree := fstest.MapFS{
 		"docs/README.md": {Data: []byte("[1](known-issues.md)")},
-		"docs/orphan.md": {Data: []byte("`TestOpen` and `TestRemoved`")},
+		"docs/orphan.md": {Data: []byte("[`TestOpen`](../a_test.go), `TestRemoved` and [`Moved`](../a_test.go)")},
 		knownIssuesPage:  {Data: []byte("# Issues\n### Open\n[1](../a_test.go)\n### Fixed\n[2](../a_test.go)\n")},
 		"a_test.go":      {Data: []byte("func TestOpen(\ntestcheck.ExpectFailure(t, \"Open\"\ntestcheck.ExpectFailure(t, \"Unlisted\"")},
 	}
 	pages, testFiles := readFiles(t, tree, ".md"), readFiles(t, tree, "_test.go")
-	findings := slices.Concat(findUnindexedPages(pages), findUnmatchedIssues(pages[knownIssuesPage], testFiles), findMissingTests(pages, testFiles))
-	expected := []string{"docs/orphan.md", "Fixed", "Unlisted", "docs/orphan.md -> TestRemoved"}
+	findings := slices.Concat(findUnindexedPages(pages), findUnmatchedIssues(pages[knownIssuesPage], testFiles),
+		findMissingTests(pages, testFiles), findMovedFunctions(pages, testFiles))
+	expected := []string{"docs/orphan.md", "Fixed", "Unlisted", "docs/orphan.md -> TestRemoved", "docs/orphan.md -> Moved"}
 	if !slices.Equal(findings, expected) {
 		t.Errorf("findings=%q, expected %q", findings, expected)
 	}
