@@ -159,6 +159,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Faults at a node's boundary](testing/host-faults.md)
 - [Injected bugs after the rebuild of the commit path](testing/injected-bugs.md)
 - [Package boundaries](testing/package-boundaries.md)
+- [The production scenario at its full rate](testing/production-at-full-rate.md)
 - [The protocol model](testing/protocol-model.md)
 - [CI runs shards on disjoint cores](testing/sharded-ci.md)
 - [Deterministic simulation and the history checker](testing/simulation.md)

@@ -1,0 +1,35 @@
+# The production scenario at its full rate
+
+The scenario had passed only at 600 transfers/s on 3 nodes. Its target is 20 minutes at 20,000/s without a failed transfer. **No run has met that.**
+All runs here had 9 nodes, the standby's 3 and the generator on one machine that other work shared.
+
+| Commit | Rate, duration, cores | Result |
+|---|---|---|
+| 14d13233 | 20,000/s, 50 s, 24 cores at a load of 100 | Failed: 47 recorded requests timed out, and an audit outlasted the history retention, which ended the run |
+| After a890566a | 2,500/s, 150 s, 4 busy cores, `--busy-machine` | No violation, but 42,044 of the benchmark's requests failed. The standby and the restore equalled the source |
+| 9ba2d7a4 | 20,000/s, 20 min, 16 cores | Stopped after 4 minutes at 8,300/s. Other processes took about 7 of its cores: they had the idle scheduling class, which does not apply between the kernel's autogroups |
+| 9ba2d7a4 | The same, with the cores to itself | **Failed, and ended after 5 minutes.** See below |
+
+## The run at 20,000/s
+
+It began at the full rate on 14 of the 16 cores. With expiry and the second snapshot, the nodes took 10.3 cores, the standby 2.4 and the generator with the backup 2.5, and about 16,000 transfers/s committed.
+Of the recorded requests, 476 timed out after refusals for overload, the first at 17 s. The replacement of a node took 48 s. During the zone's outage, an audit that had run for over 2 minutes got another refusal, which ends the run.
+The recorded history had no wrong answer, and the replicas agreed. The ledger, the standby and the restore were not compared.
+
+The nodes' CPU time, in 8 s of the saturated cluster:
+
+| Work | Share |
+|---|--:|
+| The event loops | 39% |
+| The search for expired rows | 16% |
+| Merges and flushes of the store | 16% |
+| Preloads of cold rows, mostly for statements | 9% |
+| All else, including the feed's pages, sorting and verification | 20% |
+
+So the scenario needs more than 16 cores. The search is probably large because rows expire after one minute, so a pass crosses as many deleted keys as live ones.
+The disk use was 27 GB and still growing by about 50 MB/s.
+
+## Changes
+
+An audit that outlasts the retention is now a violation instead of the end of the run. The restore runs also if the standby has failed, and reuses its disk space.
+An audit's limit of 2 minutes still counts from its start, and not from its last row.
