@@ -8,6 +8,7 @@ One machine of 32 cores cannot answer these, because its nodes share the cores a
 2. Does the peak grow at 80% of linear from 15 to 60 machines? It was 58%. (15 machines, then 60)
 3. Do the kill of a node, the loss and return of a zone, a zone's power loss and growth keep every answer right at that rate, and what do they cost? (60 machines for the kills, 15 for the power loss)
 4. Does a node with 15 GB and proportionally little memory sustain its share of the load for 20 minutes, through a kill, a rebuild and growth? One machine lacks the disk space. (9 machines, then 18)
+5. What did the changes since the first table gain, against 96e42872 and ffcd78c? (60 machines, the least starved of 72)
 
 ## Setting
 
