@@ -149,6 +149,23 @@ This is [open](../../docs/known-issues.md#a-replica-that-catches-up-under-heavy-
 | The request names an upper bound of the gap's timestamps | It changes a peer message, and what a copied part promises for a later gap |
 | The receiver drops the rows that it has | It saves the space but not the traffic. An import that is repeated after a span was cleared must then not rely on a row that it saw before |
 
+The same cluster then ran 7,500 transfers/s, the main job's rate per node, for 20 minutes. It had 6 million cold accounts, a read per transfer, statements and repeats, and three generators with `--discovery`.
+No request failed, the check passed, and no node exceeded 2.1 GiB. The machines lost only 0.2 cores each. The transfer's p50 was 14.7 ms, its p99 107 and its maximum 747.
+
+| Period | p99 of the median second in each minute, ms | Slowest transfer, ms | Duration |
+|---|--:|--:|---|
+| The first 4 minutes, with a kill and a restart | 22 to 30 | 195 | |
+| The rebuild of an emptied node | 24 to 39 | 295 | 283 s for 14.2 GB, or 50 MB/s. The target is 500 |
+| Growth from 9 to 18 nodes | 35 to 98 | 750 | **Unfinished after 12 minutes,** with 62 GB copied |
+
+Of the new nodes, half held 3 GB after 430 s and the last after 490 s, of about 7 GB in the end. Only 3 to 8 groups changed at a time, and a stream ran at about 20 MB/s.
+The growth showed two more weaknesses, which are measured but not traced:
+
+- **The leases gather before the data has moved.** A cluster of 18 has one leader per triple. So after 4 minutes, three of the old nodes led 90% of the ranges, each with three times its earlier load, and also served the copies.
+  The slowest 1% of the whole run spent 123 of 161 ms in or before a leader's loop.
+- **The sources' disks fill while data leaves them.** Their stores grew from 14 GB to between 16 and 20, and nodes reported a nearly full disk three times. One had 13.5 GB of live tables in 20 GB of files.
+  My guess is that a table keeps its whole file until every part of it has been merged or has left. So add nodes well before the disks are full.
+
 ### What did not help, and wrong guesses
 
 - **No pacing.** With `--batch-interval=1ms`, the median generator had a p50 of 55 and 42 ms and a p99 of 258 and 233. The default, alternating with it, had 52 and 41, and 300 and 231.
