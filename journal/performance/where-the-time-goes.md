@@ -158,13 +158,13 @@ No request failed, the check passed, and no node exceeded 2.1 GiB. The machines 
 | The rebuild of an emptied node | 24 to 39 | 295 | 283 s for 14.2 GB, or 50 MB/s. The target is 500 |
 | Growth from 9 to 18 nodes | 35 to 98 | 750 | **Unfinished after 12 minutes,** with 62 GB copied |
 
-Of the new nodes, half held 3 GB after 430 s and the last after 490 s, of about 7 GB in the end. Only 3 to 8 groups changed at a time, and a stream ran at about 20 MB/s.
+An even share was 7.7 GB per node. Half of the new nodes held 3 GB after 374 s, and the last after 494 s. In the first 3 minutes only 3 groups changed at a time, each at about 20 MB/s, and most new nodes waited.
 The growth showed two more weaknesses, which are measured but not traced:
 
 - **The leases gather before the data has moved.** A cluster of 18 has one leader per triple. So after 4 minutes, three of the old nodes led 90% of the ranges, each with three times its earlier load, and also served the copies.
   The slowest 1% of the whole run spent 123 of 161 ms in or before a leader's loop.
 - **The sources' disks fill while data leaves them.** Their stores grew from 14 GB to between 16 and 20, and nodes reported a nearly full disk three times. One had 13.5 GB of live tables in 20 GB of files.
-  My guess is that a table keeps its whole file until every part of it has been merged or has left. So add nodes well before the disks are full.
+  The likely cause is that a file stays whole while any part of it is in use, and that `garbage_estimate.go` frees excised bytes at only 1 MiB/s. So add nodes well before the disks are full.
 
 ### What did not help, and wrong guesses
 
