@@ -10,7 +10,7 @@ One machine of 32 cores cannot answer these, because its nodes share the cores a
 4. Does a node with 15 GB and proportionally little memory sustain its share of the load for 20 minutes, through a kill, a rebuild and growth? One machine lacks the disk space. (9 machines, then 18)
 5. What did the changes since the first table gain, against 96e42872 and ffcd78c? (60 machines, the least starved of 72)
 
-## Setting
+## Setting of the first table
 
 Separate virtual machines of 4 cores and 16 GiB, with one node each, in three zones, and 20,000 ranges. No delay is added, because the
 machines are already 0.7 to 2.9 ms apart one way. Their network is a tunnel that runs on their own cores. Twelve generators on the
@@ -93,6 +93,67 @@ event loops and the client. The loops' work is in few places, while the cores th
 |---|--:|--:|--:|---|
 | Preload of 2 GB per node, by a generator on each of 60 machines | 153 s | 164 s | 176 s | Every batch waits for groups on starved machines: the cluster as a whole ran at 13 MB/s per node. In the first 40 s, a machine was 50% busy and 16% stolen, and its disk 22% busy |
 | Preload of 0.3 GB per node, 15 machines | 8.5 s | 10.2 s | 11.7 s | The last generator's machine lost 1.7 cores |
+
+## Second table: commit 6e7ae247
+
+These are other machines: the 60 of 72 that lost the least to their hosts in a trial of 25 s. They then lost about 0.3 cores each, so **this table does not compare with the first.**
+**The size is 9.4 to 9.8 GB per node, or about 190 GB before replication: a tenth of the 2 TB.** Thirty generators imported it at 18 MB/s per node, until a fixed time.
+The accounts are older than all of that history. Each cold run restarts the same cluster with its build, 22 s before the load, and has the generator of 25adf9e3, which is that of 6e7ae247.
+
+| The limit, from the middle of seven idle pairs and disks | Median, ms | p99, ms |
+|---|--:|--:|
+| Round trip; sync | 1.6; 0.26 | 5.2; 1.4 |
+| One consensus round. The idle cluster's R was 2.3 to 2.4 | 1.8 | 6.6 |
+| **A transfer:** 1.5 round trips and a sync | **2.6** | **9.2** |
+
+The p99 column adds the p99s of the parts. It ignores that a transfer waits for the slowest of about seven groups.
+
+### The runs
+
+The builds alternate, and each cell has the three runs in order. WARMFAIL
+
+| Run | Build | p50, ms | p99, ms | Maximum, ms | CPU per transfer, µs |
+|---|---|---|---|---|---|
+| **Cold, 35 s** | **6e7ae247** | **16.3, 15.7, 13.1** | **134, 245, 64** | 645, 1,142, 221 | 728, 739, 752 |
+| | 96e42872 | 18.5, 15.3, 13.7 | 93, 117, 185 | 380, 860, 2,028 | 727, 735, 754 |
+WARMROWS
+
+**The cold p50 is 5 to 6 times the limit, and the p99 7 to 27 times. The aim of twice the limit is missed, and these runs show no gain over 96e42872.**
+
+### By phase
+
+Means in ms over the three cold runs and their generators.
+
+| Phase | 6e7ae247, typical | Slowest 1% | 96e42872, typical | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Generator and client, over loopback | 1.5 | 10 | 1.5 | 7 |
+| Coordinator: queue and work | 2.2 | 8 | 2.5 | 10 |
+| Pacing, at three steps | 3.3 | 8 | 3.5 | 11 |
+| Network, three hops | 3.8 | 26 | 3.9 | 22 |
+| Leader: queue and work | 1.9 | **86** | 1.9 | **95** |
+| Table reads | 0.3 | 11 | 0.3 | 11 |
+| Syncs | 1.4 | 11 | 1.4 | 7 |
+| Follower: queue and work | 1.2 | 5 | 1.4 | 3 |
+| Waiting for a leaseholder or the clock, admission, retries | 0 | **42** | 0 | **23** |
+| Total | 15.6 | 208 | 16.6 | 189 |
+
+### What the machines did
+
+Means of the cold runs of 6e7ae247. Other is interrupts and all other processes, the sampler and the eviction included.
+
+| Machines | Computing | Sending | Generator | Other | Stolen | Idle | Disk busy | Event loops busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12 coordinators | 10% | 18% | 12% | 21% | 6% | 31% | 16% | 64% |
+| 20 leaders | 14% | 19% | | 12% | 7% | 47% | 27% | 44% |
+| 28 followers | 4% | 9% | | 8% | 10% | 70% | 17% | 15% |
+
+### What stands in the way
+
+- **The tail is one starved leader.** In each of the three runs, a leader that lost 1.1 to 1.7 cores was the slowest node of 92 to 186 of the 300 slowest transactions. In the two worse runs, leases then moved,
+  and `routing` or `clock_wait` was the longest stage of 235 and 277 of the 300. Starved followers cost little: the best run had three that lost about 2 cores.
+  So the next steps are to notice a slow leader at a lag of tens of milliseconds, and to move a lease without a pause of hundreds. Both need machines whose noise can be controlled.
+- **The typical transfer waits at many steps,** none of which has over a quarter of its time. Transit and syncs, which no design avoids, are 5.2 ms under this load, twice their idle sum.
+  Pacing adds 3.3 ms, and the loops and the client 6.8. Less pacing [did not help](#what-did-not-help-and-wrong-guesses), because more packets cost the same time in the tunnel.
 
 ## At the limits
 
