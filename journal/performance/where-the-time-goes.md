@@ -8,7 +8,7 @@ One machine of 32 cores cannot answer these, because its nodes share the cores a
 2. Does the peak grow at 80% of linear from 15 to 60 machines? It was 58%. (15 machines, then 60)
 3. Do the kill of a node, the loss and return of a zone, a zone's power loss and growth keep every answer right at that rate, and what do they cost? (60 machines for the kills, 15 for the power loss)
 4. Does a node with 15 GB and proportionally little memory sustain its share of the load for 20 minutes, through a kill, a rebuild and growth? One machine lacks the disk space. (9 machines, then 18)
-5. What did the changes since the first table gain, against 96e42872 and ffcd78c? (60 machines, the least starved of 72)
+5. What did the changes since the first table gain, against 96e42872 and ffcd78c? (60 machines, the least starved of 72, and 15 for the peak)
 
 ## Setting of the first table
 
@@ -110,15 +110,19 @@ The p99 column adds the p99s of the parts. It ignores that a transfer waits for 
 
 ### The runs
 
-The builds alternate, and each cell has the three runs in order. WARMFAIL
+The builds alternate, and each cell has the three runs in order. No request failed, and no check found a violation. Each warm run has a new cluster and the generator of its own build.
 
 | Run | Build | p50, ms | p99, ms | Maximum, ms | CPU per transfer, µs |
 |---|---|---|---|---|---|
 | **Cold, 35 s** | **6e7ae247** | **16.3, 15.7, 13.1** | **134, 245, 64** | 645, 1,142, 221 | 728, 739, 752 |
 | | 96e42872 | 18.5, 15.3, 13.7 | 93, 117, 185 | 380, 860, 2,028 | 727, 735, 754 |
-WARMROWS
+| Warm, 15 s | 6e7ae247 | 14.6, 15.5, 14.8 | 146, 68, 69 | 299, 182, 148 | 522, 521, 510 |
+| | 96e42872 | 12.6, 17.2, 14.5 | 321, 334, 244 | 1,842, 1,065, 1,543 | 528, 528, 523 |
+| | ffcd78c | 15.4, 15.4, 24.0 | 48, 63, 184 | 153, 223, 866 | 708, 687, 668 |
+| 10 s, the median generator | Skeleton | 22.0, 9.7, 13.5 | 169, 38, 87 | | |
 
-**The cold p50 is 5 to 6 times the limit, and the p99 7 to 27 times. The aim of twice the limit is missed, and these runs show no gain over 96e42872.**
+**The cold p50 is 5 to 6 times the limit, and the p99 7 to 27 times. The aim of twice the limit is missed, and the cold runs show no gain over 96e42872.**
+The warm p99 is lower than that of 96e42872 in all three rounds, but higher than that of ffcd78c in two. The skeleton's varies fourfold, so three short runs establish neither. Only the quarter less CPU time than ffcd78c is beyond the noise.
 
 ### By phase
 
@@ -168,10 +172,13 @@ A closed loop for 10 to 12 s, with a generator on every machine and under 1.3 GB
 | 15 | 400, 400, 800 | 123,000; 94,400; 104,600 | 204, 241, 225 | 0.2, 0.4, 0.3 | 0 |
 | 60 | 300, 450 | 183,400; 214,100 | 367, 347 | 0.5, 0.6 | 6, 1 |
 | 60, a890566a without a profile | 450 | 86,400 | 631 | 0.9 | 7 |
+| **15, 6e7ae247** | 450 | 102,700; 102,100; 117,500 | 221, 221, 211 | 0.3, 0.4, 0.3 | 0 |
+| **60, 6e7ae247,** on the machines of the second table | 450 | 358,900; 382,800 | 234, 226 | 0.2, 0.2 | 0 |
 
-**From 15 to 60 machines the peak grows at 43 to 50% of linear, and the target is 80%.** Two things stand in the way:
+**At 6e7ae247, the peak grows from 15 to 60 machines at 86% of linear by the means, and at 76% by the worst pair. The target is 80%.** Those 60 machines were selected, and the 15 were not.
+96e42872 had 43 to 50% on noisier machines and did not run on the selected ones, so the difference may be the hosts' alone. Two things showed in its runs:
 
-- **Frames.** A transfer takes 1.0 frames on 15 machines and 3.4 on 60, because every coordinator has four times as many leaders to divide a batch among. The CPU time per transfer follows.
+- **Frames.** A transfer took 1.0 frames on 15 machines and 3.4 on 60, because every coordinator has four times as many leaders to divide a batch among. I blamed them for the higher CPU time, but the quieter 60 needed only 6% more than 15.
 - **The slowest leader.** In a closed loop, the clients pile up behind it. On 60 machines the mean machine had 1.1 idle cores at the peak. In the worst run, two leaders that lost 2.4 cores
   were the slowest node of 269 of the 300 slowest transactions. The leaseholders then sent 170,000 pushes/s for old locks, two per commit, and placement began to move replicas.
 
@@ -192,7 +199,8 @@ Then two zones lost it, 2 s apart. The cluster served again within a second of t
 The check of 9.4 million keys and 19 audits passed.
 
 **`--mixed` at 50,000/s** on 60 machines. Through the local nodes only, with 1.2 stolen cores per machine, 65,912 transfers failed in 15 s. With `--discovery` at a890566a, none failed in 30 s,
-with a p50 of 64 ms and a p99 of 342.
+with a p50 of 64 ms and a p99 of 342. At 6e7ae247, on the machines of the second table, a run of 40 s also killed a zone and restarted it 14 s later. No request failed, and the p50 was 29 ms and the p99 285.
+The slowest transfer took **1.3 s** at the kill, where the worst second had a p99 of 627 ms, and 181 ms in the 3 s after the restart.
 
 ### A large store
 
