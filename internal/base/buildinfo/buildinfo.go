@@ -10,12 +10,12 @@ import (
 )
 
 // Release is the number of the latest release in CHANGELOG.md.
-const Release = "v0.1.0"
+const Release = "v0.1.1"
 
 const shortRevisionLength = 7
 
 // GetVersion returns Release for the commit with that tag, or for source without
-// version control. For any other commit it appends the hash, as in "v0.1.0+1a2b3c4".
+// version control. For any other commit it appends the hash, as in "v0.1.1+1a2b3c4".
 func GetVersion() string { return getCachedVersion() }
 
 var getCachedVersion = sync.OnceValue(func() string {
