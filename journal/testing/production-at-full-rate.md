@@ -9,6 +9,7 @@ All runs here had 9 nodes, the standby's 3 and the generator on one machine that
 | After a890566a | 2,500/s, 150 s, 4 busy cores, `--busy-machine` | No violation, but 42,044 of the benchmark's requests failed. The standby and the restore equalled the source |
 | 9ba2d7a4 | 20,000/s, 20 min, 16 cores | Stopped after 4 minutes at 8,300/s. Other processes took about 7 of its cores: they had the idle scheduling class, which does not apply between the kernel's autogroups |
 | 9ba2d7a4 | The same, with the cores to itself | **Failed, and ended after 5 minutes.** See below |
+| 6e7ae247 | 10,000/s, 20 min, the same cores | No transfer failed. Stopped by hand during its last check, the comparison of the replicas |
 
 ## The run at 20,000/s
 
@@ -28,6 +29,15 @@ The nodes' CPU time, in 8 s of the saturated cluster:
 
 So the scenario needs more than 16 cores. The search is probably large because rows expire after one minute, so a pass crosses as many deleted keys as live ones.
 The disk use was 27 GB and still growing by about 50 MB/s.
+
+## The run at 10,000/s
+
+It committed 12,022,717 transfers, with a p50 of 14 ms, a p99 of 63 ms and a maximum of 254 ms, and expired 49 million rows. The node's replacement took 11 s. The rolling restart used the same binary.
+The recovery point was at most 1.8 s old. The ledger, the history and the feed had no violation, and the promoted standby and a restore each equalled the source, in 27.9 million rows.
+The checks after the load had taken 9 minutes when the run was stopped, so the replicas were not compared, and the report has that as its one violation.
+
+From the first half to the second, the peaks went from 12.5 to 15.9 GB of disk, from 15.8 to 18.4 GB of memory, and from 2.3 to 3.9 GB of backup. That is within the scenario's limits.
+The statement entries never expire, which explains growth on disk. The memory was still rising at the end, and the cause is not traced.
 
 ## Changes
 
