@@ -126,9 +126,9 @@ Sixteen seeds and their restores took 144 s of CPU time with `-tags invariants` 
 
 A seed then takes about 3.7 s. The remaining profile is flat, apart from 15% for poisoning and clearing write buffers that are sized for 256 MiB.
 
-## Two seeds that still fail
+## Seeds that still fail
 
-Each failed once in about 10,600 seeds, on the commits from cf5faf4f to 9ba2d7a4. Neither has a wrong answer.
+The first two failed once in about 10,600 seeds, on the commits from cf5faf4f to 9ba2d7a4. None has a wrong answer.
 
 In seed 60010333 of 9ba2d7a4, a snapshot takes 1.015 s to open without a fault, and the limit is 1 s. Its node has three admission slots per loop and is offered slightly more than it serves,
 about 105 requests/s. The latency of all its requests rises together. Admission lets such a backlog wait for up to 70% of a timeout, which is 1.05 s here.
@@ -137,3 +137,6 @@ So the check is stricter than the documented queue. Neither was changed.
 In seed 60003166 of 8a1f6799, two commits are ambiguous while two zones have been up for over 2 s. One voter of their record's group had lost power before the
 other two stopped, and the third was cut off after the restart. That is the known issue "Two running replicas can wait for the third". The checker was left as it is,
 because excusing that wait could hide a longer one.
+
+In seed 60015685 of 6e7ae247, a page of a scan takes 1.148 s without a fault. The likely cause, which is not confirmed, is one range's result that is read at one key per piece
+and at the background share. A page can end early only between results.
