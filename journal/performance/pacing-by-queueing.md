@@ -47,7 +47,16 @@ The controller by itself, without the other changes, took 15 nodes on 4 cores at
 - The peak of 9 nodes was 122,800/s for the parent, 113,200 with a limit of 8 ms and 124,900 with 1 ms. With few peers a long interval saves few frames and idles a
   closed loop, so the limit again grows with the square of the peers.
 
-**Not measured:** separate machines. The old rules for saturation were tuned there, and the controller reaches the same 32 ms only if frames or rounds show that queueing.
+## The controller by itself
+
+The old rule chose 4 ms for 60 nodes at 10,000 transfers/s, and `--batch-interval` selects that with no other difference. Three alternating memory-backed runs of 4 s at 9ba2d7a4, with 200,000 accounts:
+
+| Interval | p50, ms | p99, ms | Fresh read p50, ms | CPU per transfer, µs |
+|---|---|---|---|---|
+| 4 ms | 7.2, 7.2, 7.1 | 10.8, 10.2, 10.0 | 7.8, 7.6, 7.7 | 1,173, 1,136, 1,109 |
+| The controller's | 4.7, 4.5, 4.4 | 8.8, 8.0, 7.8 | 4.0, 3.8, 3.8 | 2,333, 2,350, 2,351 |
+
+It gains 2.6 ms of the p50 and 2.1 of the p99, for twice the CPU time. On 60 separate machines with starved cores, a fixed interval of 1 ms was no better than the controller in two pairs of runs.
 
 ## Runs of 3 minutes
 

@@ -28,7 +28,7 @@ The stages below 0.15 ms are left out.
 
 | Design | State | Own gain |
 |---|---|---|
-| 1. Pace by spare CPU | Built | [Measured by itself](pacing-by-queueing.md) |
+| 1. Pace by spare CPU | Built | [2.1 ms of the p99](pacing-by-queueing.md#the-controller-by-itself) of 60 nodes at 10,000/s, for twice the CPU time. None is shown at 50,000/s |
 | 2. Resolve by batch | Not built. Bounded by an incorrect variant that does less | With design 3, [at most 8% of a node's CPU time](work-per-transfer.md). By the profile, 2% alone, and 0.3 KB of the disk's bytes |
 | 3. Followers build no locks | The same | [At most 2%](cpu-in-small-steps.md#not-kept) of the CPU time for three quarters of the keys. The follower's loop is at most 0.2 ms of the p99 on 9 nodes |
 | 4. One log per triple | Selected by `--groups`, and measured below | 9 to 14% of the p99 on 60 nodes, and a collapse on 9 |
@@ -60,6 +60,15 @@ entries than 20 groups do, and should gain less than they did.
 | A node that allocates nothing | Not built | At 10,000 transfers/s, one of 3 nodes allocates 7 MB/s. The largest of its sources has 6%, and the largest 40 have 74%, among them Pebble, etcd raft and the Protocol Buffers runtime |
 | No hand-off for a sync | [Built](cpu-in-small-steps.md#kept) | 7% of the CPU time of 18 nodes at 1,000/s |
 | No hand-off for a response in the Go client | Ruled out by the trace | `client_receive` has the caller's wake-up. It is below 0.05 ms of the median on 9 nodes, and 0.2 to 0.5 ms of the p99 |
+
+## Against the first working version
+
+Nine nodes on disk with 200,000 accounts, in three alternating runs of 5 s. The first version cannot reach 50,000 transfers/s. No transfer failed.
+
+| Commit | p50 at 5,000/s, ms | p99, ms | Peak, transfers/s | CPU per transfer at the peak, µs |
+|---|---|---|---|---|
+| af7bef4 | 11.6, 10.2, 9.9 | 41, 49, 58 | 24,173, 24,300, 24,824 | 505, 505, 488 |
+| 9ba2d7a4 | 3.4, 3.4, 3.3 | 4.8, 4.7, 4.4 | 128,319, 129,285, 133,919 | 170, 170, 164 |
 
 ## Wrong guesses
 
