@@ -5,15 +5,15 @@ bound the rest, and the own gain of each design that was proposed for it. [docs/
 
 ## Where the p99 goes
 
-Mean milliseconds of the transfers near the p99, on a quiet machine with 32 AMD EPYC cores. Each row is the run with the median p99 of three, except the one of 120 s, which is the only one.
+Mean milliseconds of the transfers near the p99, on a quiet machine with 32 AMD EPYC cores. Each row is the run with the median p99 of three.
 The stages below 0.15 ms are left out.
 
 | Setting | Commit | p99 | Network | Syncs | Generator and client | Loops: queue and work | Pacing | Locks |
 |---|---|--:|--:|--:|--:|--:|--:|--:|
 | 9 nodes, memory-backed, 6 s | 96e42872 | 6.0 | 2.1 | 0 | 1.8 | 1.0 | 0.4 | 0.4 |
-| 9 nodes on disk, 95 s | 22b17d37 | 10.1 | 2.4 | 3.9 | 1.7 | 1.4 | 0.4 | 0 |
+| 9 nodes on disk, 180 s | 6e7ae247 | 14.8 | 2.6 | 8.6 | 1.3 | 1.2 | 0.9 | 0 |
 | 60 nodes, memory-backed, 6 s | 96e42872 | 17.0 | 2.2 | 1.1 | 3.4 | 7.3 | 2.8 | 0 |
-| 60 nodes on disk, 120 s | 96e42872 | 485 | 4.7 | 302 | 25 | 80, and 49 in admission | 24 | 0 |
+| 60 nodes on disk, 180 s | 9ba2d7a4 | 278 | 3.4 | 150 | 14 | 20, and 84 in admission and routing | 10 | 0 |
 
 ## What stands in the way
 
@@ -33,7 +33,7 @@ The stages below 0.15 ms are left out.
 | 3. Followers build no locks | The same | [At most 2%](cpu-in-small-steps.md#not-kept) of the CPU time for three quarters of the keys. The follower's loop is at most 0.2 ms of the p99 on 9 nodes |
 | 4. One log per triple | Selected by `--groups`, and measured below | 9 to 14% of the p99 on 60 nodes, and a collapse on 9 |
 | 5. Nothing long on the loop | Ruled out by a trace | 99% of the loops' time is in [iterations below 500 µs](loop-stalls.md) |
-| 6. No collection, and no hand-off | Partly built. The rest is bounded below | About 1 to 2 ms of the p99 in long runs remain |
+| 6. No collection, and no hand-off | Partly built. The rest is bounded below | At most about 2 ms of the p99, by an earlier commit's runs without any collection |
 | 7. Two loops on small machines | Built and reverted | [None](../operations/small-machines.md) |
 
 ### One log per triple
@@ -57,9 +57,21 @@ entries than 20 groups do, and should gain less than they did.
 |---|---|---|
 | Less garbage, and a larger headroom | [Built](loop-stalls.md#collections) | Less garbage alone gained nothing |
 | No collection at all | Bounded with `GOGC=off` | 9.5 and 8.6 ms against 11.6 and 10.8, in the quiet pairs at 91d44bd1, when every node still collected once in 25 s |
+| How often a node still collects | Counted at 6e7ae247 | 14 to 16 times in its first 175 s at 50,000/s, its start included, against 19 to 22 for ffcd78c. The runs with `GOGC=off` were not repeated |
 | A node that allocates nothing | Not built | At 10,000 transfers/s, one of 3 nodes allocates 7 MB/s. The largest of its sources has 6%, and the largest 40 have 74%, among them Pebble, etcd raft and the Protocol Buffers runtime |
 | No hand-off for a sync | [Built](cpu-in-small-steps.md#kept) | 7% of the CPU time of 18 nodes at 1,000/s |
 | No hand-off for a response in the Go client | Ruled out by the trace | `client_receive` has the caller's wake-up. It is below 0.05 ms of the median on 9 nodes, and 0.2 to 0.5 ms of the p99 |
+
+## Against ffcd78c
+
+Three alternating runs of 3 minutes on disk at 50,000 transfers/s. The third of 6e7ae247 lasted 5 minutes.
+
+| Nodes | Commit | p99, ms | p99 of ffcd78c | Failed requests | Those of ffcd78c |
+|--:|---|---|---|---|---|
+| 9 | 6e7ae247 | 11.3, 14.8, 15.9 | 39.3, 33.9, 27.6 | 0 | 0 |
+| 60 | 9ba2d7a4 | 509, 122, 278 | 391, 850, 360 | 0 | 266, 10,955, 0 |
+
+The ranges of 60 nodes overlap, so they show no gain in the p99. Both commits wrote 85 to 88 GiB there, so compression does not relieve that setting; why was not traced.
 
 ## Against the first working version
 
