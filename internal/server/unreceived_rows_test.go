@@ -67,11 +67,14 @@ func TestUnreadStreamLosesOnlyTheTransactionThatBlocksARequest(t *testing.T) {
 			commit.RequestId = uint64(len(commits) + 1)
 			commits = append(commits, commit)
 		}
-		for range largeReadCount {
-			requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: []*parakvv1.Request{makeGetRequest(key("large"))}}))
+		largeRead := &parakvv1.RequestFrame{Requests: []*parakvv1.Request{makeGetRequest(key("large"))}}
+		for range largeReadCount - 1 {
+			requireNoError(t, stream.Send(largeRead))
 			node.requireValue(key("large"), largeValue) // This read paces the others.
 		}
 		node.commitPuts(makePut(key("a"), "rival"))
+		// Multiplex stops reading at the first request that arrives at the limit. All earlier ones may have preceded their responses.
+		requireNoError(t, stream.Send(largeRead))
 		time.Sleep(idleTimeout + time.Second)
 		requireNoError(t, stream.Send(&parakvv1.RequestFrame{Requests: commits}))
 		failures := map[uint64]*parakvv1.Error{}

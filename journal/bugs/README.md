@@ -381,3 +381,4 @@ The [design decisions](../README.md) have their own index.
 - [Real-time tests failed on contended cores](testing/real-time-tests-fail-on-contended-cores.md)
 - [A test of reservations failed after a lease move](testing/reservation-test-fails-after-a-lease-move.md)
 - [The test of a silent client behind unread input misses its lock](testing/unread-input-test-misses-its-lock.md)
+- [A test of unread streams did not always pause its input](testing/unread-stream-test-never-pauses-its-input.md)
