@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -55,6 +56,10 @@ type ChangeEvent struct {
 // It resumes on another node after any failure of a node, and waits out outages until ctx ends. An error ends
 // the iteration. ErrHistoryExpired means that the cluster lacks changes above the position, so it never skips any.
 func (db *DB) ReadChanges(ctx context.Context, options ChangeOptions) iter.Seq2[ChangeEvent, error] {
+	options.Spans = slices.Clone(options.Spans)
+	for index, span := range options.Spans {
+		options.Spans[index] = span.clone()
+	}
 	return func(yield func(ChangeEvent, error) bool) {
 		feed := &changeFeed{options: options, yield: yield}
 		if err := feed.readWithFailover(ctx, db); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -37,6 +38,7 @@ type DB struct {
 // returned DB.
 func Connect(ctx context.Context, config Config) (*DB, error) {
 	config.applyDefaults()
+	config.Endpoints = slices.Clone(config.Endpoints)
 	if err := cmp.Or(config.validate(), config.loadCredentials()); err != nil {
 		return nil, err
 	}

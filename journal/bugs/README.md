@@ -268,6 +268,7 @@ The [design decisions](../README.md) have their own index.
 - [An upload that outlasted its deadline ended as ambiguous](clients/expired-upload-ends-ambiguous.md)
 - [A failed handshake chose the client's cluster](clients/failed-handshake-chooses-the-cluster.md)
 - [A name whose first address dropped packets was unreachable](clients/first-address-of-a-name-drops-packets.md)
+- [The Go feed kept the caller's spans](clients/go-feed-keeps-the-callers-spans.md)
 - [grpcio acknowledged a ping before it reset its ended calls](clients/grpcio-acknowledges-a-ping-before-its-resets.md)
 - [No handshake succeeded behind a round-robin load balancer](clients/handshake-never-succeeds-behind-round-robin-balancer.md)
 - [An idle connection closed during a stall of all nodes](clients/idle-connection-closes-in-a-cluster-stall.md)
@@ -277,6 +278,7 @@ The [design decisions](../README.md) have their own index.
 - [A large request kept other commits past their deadlines](clients/large-request-keeps-other-commits-past-their-deadline.md)
 - [A large response delayed the response to a ping](clients/large-response-delays-ping-responses.md)
 - [Large transactions spread over ever more connections](clients/large-transactions-spread-over-connections.md)
+- [A late TypeScript step rejected a commit that was sent](clients/late-step-rejects-a-sent-commit.md)
 - [Calls that waited for a lock counted as backlog](clients/lock-waiters-count-as-client-backlog.md)
 - [The Node.js example never committed behind a round-robin balancer](clients/nodejs-example-never-commits-behind-balancer.md)
 - [One expired node behind a load balancer denied clients](clients/one-expired-node-behind-load-balancer-denies-clients.md)
@@ -305,6 +307,9 @@ The [design decisions](../README.md) have their own index.
 - [Small calls timed out behind an upload if no connection was free](clients/small-calls-time-out-behind-an-upload.md)
 - [Steps behind a lock wait counted as a slow client](clients/steps-behind-a-lock-wait-count-as-a-slow-client.md)
 - [Stream resets mislead nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)
+- [TypeScript and Python committed after a refused step](clients/transaction-commits-after-a-refused-step.md)
+- [TypeScript committed what the caller's array held later](clients/typescript-commits-later-contents-of-its-array.md)
+- [TypeScript mapped different strings to one key](clients/typescript-merges-keys-with-unpaired-surrogates.md)
 - [A silent client's locks stayed for 5 seconds](clients/vanished-client-holds-locks-for-5-seconds.md)
 - [A vanished client with unread responses kept its locks](clients/vanished-client-with-unread-responses-keeps-locks.md)
 

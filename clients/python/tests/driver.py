@@ -6,9 +6,10 @@ import sys
 import threading
 import time
 from base64 import b64decode, b64encode
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from typing import Any
+from typing import Any, cast
 
 import parakv
 
@@ -57,6 +58,8 @@ def encode_error(error: Exception) -> Message:
             return {"kind": "unavailable"}
         case parakv.RequestError():
             return {"kind": parakv.ErrorReason.Name(error.reason).removeprefix("ERROR_REASON_").lower()}
+        case TypeError():
+            return {"kind": "invalid_argument"}
     return {"kind": repr(error)}
 
 
@@ -75,6 +78,14 @@ def decode_operation(message: Message) -> parakv.Operation:
         "check_absent": parakv.check_absent,
     }
     return without_value[message["type"]](key)
+
+
+def iterate_operations(request: Message) -> Iterator[parakv.Operation]:
+    """Yield each operation, and then overwrite it if request says so."""
+    for operation in map(decode_operation, request["operations"]):
+        yield operation
+        if request["overwrites_arguments"]:
+            operation.value = b"overwritten"
 
 
 def decode_keys(request: Message) -> list[bytes]:
@@ -97,7 +108,13 @@ def run_steps(transaction: parakv.Transaction, steps: list[Message]) -> list[par
             case "fail":
                 raise CallbackError
             case "batch":
-                transaction.add_operations(*map(decode_operation, step["operations"]))
+                for operation in iterate_operations(step):
+                    transaction.add_operations(operation)
+            case "invalid_ignoring_error":
+                with suppress(TypeError):
+                    transaction.add_operations(cast(parakv.Operation, "not an operation"))
+                with suppress(TypeError):
+                    transaction.get_rows(["key"])
             case "get":
                 rows += transaction.get_rows(decode_keys(step), for_update=True)
             case "get_ignoring_error":
@@ -109,6 +126,10 @@ def run_steps(transaction: parakv.Transaction, steps: list[Message]) -> list[par
                 [row] = transaction.get_rows(decode_keys(step))
                 transaction.add_operations(parakv.put(row.key, str(int(row.value or 0) + 1)))
     return rows
+
+
+def iterate_rows(transaction: parakv.Transaction, request: Message) -> Iterator[parakv.Row]:
+    yield from run_steps(transaction, request["steps"])
 
 
 def collect_changes(client: parakv.Client, request: Message) -> list[list[Message]]:
@@ -155,7 +176,9 @@ def run_request(client: parakv.Client, request: Message) -> Message:
     read_timestamp = int(request["timestamp"])
     match request["call"]:
         case "batch":
-            return encode_commit(client.commit_batch(map(decode_operation, request["operations"])))
+            return encode_commit(client.commit_batch(iterate_operations(request)))
+        case "generator_transaction":
+            return encode_commit(client.run_transaction(lambda transaction: iterate_rows(transaction, request)))
         case "transaction":
             result = client.run_transaction(lambda transaction: run_steps(transaction, request["steps"] or []))
             return encode_commit(result) | encode_rows(result.value)

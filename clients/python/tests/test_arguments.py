@@ -15,6 +15,10 @@ class ArgumentTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "delta must be an int"):
             parakv.add("key", cast(int, 0.5), is_wide=True)
 
+    def test_operation_rejects_none(self) -> None:
+        with self.assertRaisesRegex(TypeError, "must be str or bytes"):
+            parakv.put("key", cast(bytes, None))
+
     def test_constructor_rejects_invalid_options(self) -> None:
         with self.assertRaisesRegex(ValueError, "endpoints"):
             parakv.Client("one string")

@@ -24,17 +24,20 @@ export interface ChangeEvent {
   stallCause?: string;
 }
 
-/** Yields each transaction once, in commit order, and resumes on another node after a failure. */
-export async function* readChanges(pool: NodePool, options: ChangeOptions): AsyncGenerator<ChangeEvent> {
+/** Yields each transaction once, in commit order, and resumes on another node after a failure. It validates and copies options at the call. */
+export function readChanges(pool: NodePool, options: ChangeOptions): AsyncGenerator<ChangeEvent> {
   const spans = options.spans?.map(({ start, end }) => ({ start: encodeBytes(start), end: encodeBytes(end) }));
   for (const timestamp of [options.after, options.until ?? 0n]) {
     if (BigInt.asUintN(64, timestamp) !== timestamp) throw new RangeError(`timestamp=${timestamp} must fit in 64 unsigned bits`);
   }
-  let position = options.after;
+  return iterateChanges(pool, ReadChangesRequest.create({ spans, afterTimestamp: options.after, untilTimestamp: options.until }));
+}
+
+async function* iterateChanges(pool: NodePool, request: ReadChangesRequest): AsyncGenerator<ChangeEvent> {
+  let position = request.afterTimestamp;
   for (;;) {
     const node = pool.selectNode();
-    const request = ReadChangesRequest.create({ spans, afterTimestamp: position, untilTimestamp: options.until });
-    const stream = node.trackCall(node.changeFeed.readChanges(request));
+    const stream = node.trackCall(node.changeFeed.readChanges({ ...request, afterTimestamp: position }));
     // The cancellation below emits an error after the iterator has removed its listener.
     stream.on("error", () => {});
     let changes: Change[] = [];
@@ -56,7 +59,7 @@ export async function* readChanges(pool: NodePool, options: ChangeOptions): Asyn
     } finally {
       stream.cancel();
     }
-    if (options.until && position >= options.until) return;
+    if (request.untilTimestamp > 0n && position >= request.untilTimestamp) return;
     await sleep(resumeDelayMilliseconds);
   }
 }

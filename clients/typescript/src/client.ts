@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { isGeneratorObject } from "node:util/types";
 import { credentials } from "@grpc/grpc-js";
 import { type ChangeEvent, type ChangeOptions, readChanges } from "./change_feed";
 import { AmbiguousCommitError, isRetryable, RequestError, TransportError, UnavailableError } from "./errors";
@@ -14,7 +15,7 @@ import {
   TransactionOptions,
 } from "./generated/parakv/v1/key_value";
 import { type NodeConnection, NodePool } from "./node_pool";
-import { type Bytes, encodeBytes, type ScanOptions, scanPages } from "./requests";
+import { type Bytes, copyOperations, encodeBytes, type ScanOptions, scanPages } from "./requests";
 import { type Transaction, TransactionStream } from "./transaction";
 
 const maxBackoffMilliseconds = 200;
@@ -61,11 +62,12 @@ export class Client {
 
   /** Applies operations in order, all or none, at most once. */
   async commitBatch(operations: Operation[]): Promise<CommitResult> {
-    if (operations.length === 0) throw new RangeError("operations must not be empty");
+    const batch = copyOperations(operations);
+    if (batch.length === 0) throw new RangeError("operations must not be empty");
     return this.retryCall(async (node, deadline, options) => {
-      const transactionId = await node.transactionIds.createId(operations[0].key, deadline);
-      const response = node.callUnary(KeyValueService.commitBatch, CommitBatchRequest.create({ transactionId, operations, options }), deadline);
-      return this.resolveCommit(transactionId, operations, response);
+      const transactionId = await node.transactionIds.createId(batch[0].key, deadline);
+      const response = node.callUnary(KeyValueService.commitBatch, CommitBatchRequest.create({ transactionId, operations: batch, options }), deadline);
+      return this.resolveCommit(transactionId, batch, response);
     });
   }
 
@@ -80,6 +82,7 @@ export class Client {
         } catch (error) {
           throw error instanceof Error && error === transaction.failure ? error : new CallbackError("the callback failed", { cause: error });
         }
+        if (isGeneratorObject(value)) throw new TypeError("callback returned a generator, whose body cannot run in the transaction");
         const transactionId = await transaction.prepareCommit();
         if (!transactionId) return { value, commitTimestamp: 0n, balances: [] };
         return { value, ...(await this.resolveCommit(transactionId, transaction.operations, transaction.sendCommit(transactionId))) };
@@ -113,6 +116,7 @@ export class Client {
 
   /** Returns the commit timestamp of transactionId, or undefined if it is aborted. It aborts an undecided transaction. */
   async getOutcome(transactionId: Buffer): Promise<bigint | undefined> {
+    transactionId = encodeBytes(transactionId);
     try {
       const { outcome, commitTimestamp } = await this.retryCall((node, deadline) => node.callUnary(KeyValueService.getOutcome, { transactionId }, deadline));
       if (outcome === Outcome.OUTCOME_ABORTED) return undefined;

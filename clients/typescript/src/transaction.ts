@@ -1,3 +1,4 @@
+import { setImmediate } from "node:timers/promises";
 import type { ClientDuplexStream, ServiceError } from "@grpc/grpc-js";
 import { checkMessageSize, convertError, TransportError } from "./errors";
 import {
@@ -11,7 +12,9 @@ import {
   type TransactionStepResponse,
 } from "./generated/parakv/v1/key_value";
 import type { NodeConnection } from "./node_pool";
-import { type Bytes, encodeBytes, type ScanOptions, scanPages } from "./requests";
+import { type Bytes, copyOperations, encodeBytes, type ScanOptions, scanPages } from "./requests";
+
+const lateStepMessage = "the transaction was used after its callback returned";
 
 /** One attempt of a serializable transaction. Reads see its own writes. */
 export interface Transaction {
@@ -25,7 +28,7 @@ export interface Transaction {
 /** Runs a Transaction on one Transact stream. */
 export class TransactionStream implements Transaction {
   readonly operations: Operation[] = [];
-  /** The error that ended the stream. Every later step fails with it. */
+  /** The first error of a step or of the stream. Every later step fails with it. */
   failure?: Error;
   private stream?: ClientDuplexStream<Buffer, TransactionStepResponse>;
   private readonly pendingSteps: { resolve: (response: TransactionStepResponse) => void; reject: (error: Error) => void }[] = [];
@@ -33,6 +36,7 @@ export class TransactionStream implements Transaction {
   private sentOperationCount = 0;
   private stepCount = 0;
   private isFinished = false;
+  private isCommitSent = false;
 
   constructor(
     private readonly node: NodeConnection,
@@ -41,30 +45,35 @@ export class TransactionStream implements Transaction {
   ) {}
 
   async getRows(keys: Bytes[], options: { forUpdate?: boolean } = {}): Promise<Row[]> {
-    const response = await this.sendStep({ get: GetRequest.create({ keys: keys.map(encodeBytes), forUpdate: options.forUpdate }) });
+    const response = await this.runStep(() => this.sendStep({ get: GetRequest.create({ keys: keys.map(encodeBytes), forUpdate: options.forUpdate }) }));
     return response.get!.rows;
   }
 
   scanRows(options: ScanOptions): AsyncGenerator<Row> {
-    return scanPages(options, async (scan) => (await this.sendStep({ scan })).scan!);
+    return this.runStep(() => scanPages(options, async (scan) => (await this.runStep(() => this.sendStep({ scan }))).scan!));
   }
 
   addOperations(...operations: Operation[]): void {
-    if (this.isFinished) throw new Error("addOperations was called after the transaction's callback returned");
-    for (const operation of operations) this.operations.push(operation);
+    this.runStep(() => {
+      for (const operation of copyOperations(operations)) this.operations.push(operation);
+    });
   }
 
   /** Returns the ID that the commit needs, or undefined if the transaction has no read and no operation. */
   async prepareCommit(): Promise<Buffer | undefined> {
     this.isFinished = true;
+    if (this.pendingSteps.length > 0) this.failSteps(new Error("the transaction's callback returned before its reads had finished"));
+    // The continuation of an answered read that the callback did not await runs, and is refused, before the commit.
+    await setImmediate();
+    if (this.failure) throw this.failure;
     if (this.stepCount === 0 && this.operations.length === 0) return undefined;
     const { transactionId } = await (this.firstResponse ?? this.sendStep({}));
-    if (this.failure) throw this.failure;
     return transactionId;
   }
 
   async sendCommit(transactionId: Buffer): Promise<CommitResponse> {
     const response = this.sendStep({ transactionId, commit: { deadlineMicroseconds: 0n } });
+    this.isCommitSent = true;
     this.stream?.end();
     return (await response).commit!;
   }
@@ -72,8 +81,20 @@ export class TransactionStream implements Transaction {
   /** Ends the stream, which rolls the transaction back unless it has committed. */
   close(): void {
     this.isFinished = true;
-    this.failSteps(new Error("the transaction was used after its callback returned"));
+    this.failSteps(new Error(lateStepMessage));
     this.stream?.cancel();
+  }
+
+  /** Runs a step of the callback. Its exception fails the transaction, so catching it cannot commit a part of the work. */
+  private runStep<Result>(step: () => Result): Result {
+    try {
+      if (this.isFinished) throw new Error(lateStepMessage);
+      return step();
+    } catch (error) {
+      // Only the node decides a commit that was sent.
+      if (!this.isCommitSent) this.failSteps(error as Error);
+      throw error;
+    }
   }
 
   private openStream(): ClientDuplexStream<Buffer, TransactionStepResponse> {

@@ -32,6 +32,7 @@ interface Request {
   transaction_id: string;
   worker_count: number;
   duration_milliseconds: number;
+  overwrites_arguments: boolean;
 }
 
 class CallbackError extends Error {}
@@ -74,6 +75,23 @@ function decodeOperation(message: OperationMessage): parakv.Operation {
   return constructors[message.type](key, decodeBytes(message.value));
 }
 
+/** Calls useOperations, and then overwrites its argument if request says so. */
+function passOperations<Result>(request: Request, useOperations: (operations: parakv.Operation[]) => Result): Result {
+  const operations = request.operations.map(decodeOperation);
+  const result = useOperations(operations);
+  if (request.overwrites_arguments) for (const operation of operations) operation.value.fill(0);
+  if (request.overwrites_arguments) operations.reverse().pop();
+  return result;
+}
+
+/** Calls useSpan, and then overwrites its argument if request says so. */
+function passSpan<Result>(request: Request, useSpan: (span: { start: Buffer; end: Buffer }) => Result): Result {
+  const span = decodeSpan(request);
+  const result = useSpan(span);
+  if (request.overwrites_arguments) span.end.copy(span.start);
+  return result;
+}
+
 function encodeError(error: unknown): object {
   if (error instanceof CallbackError) return { kind: "callback" };
   if (error instanceof parakv.AmbiguousCommitError) return { kind: "ambiguous", transaction_id: error.transactionId.toString("base64") };
@@ -85,7 +103,7 @@ function encodeError(error: unknown): object {
   if (error instanceof parakv.HistoryExpiredError) return { kind: "history_expired" };
   if (error instanceof parakv.UnavailableError) return { kind: "unavailable" };
   if (error instanceof parakv.RequestError) return { kind: parakv.ErrorReason[error.reason].replace("ERROR_REASON_", "").toLowerCase() };
-  return { kind: String(error) };
+  return { kind: error instanceof TypeError ? "invalid_argument" : String(error) };
 }
 
 async function collectRows(rows: AsyncIterable<parakv.Row>): Promise<parakv.Row[]> {
@@ -98,7 +116,10 @@ async function runSteps(transaction: parakv.Transaction, steps: Request[]): Prom
   const rows = [];
   for (const step of steps) {
     if (step.call === "fail") throw new CallbackError();
-    if (step.call === "batch") transaction.addOperations(...step.operations.map(decodeOperation));
+    if (step.call === "batch") passOperations(step, (operations) => transaction.addOperations(...operations));
+    if (step.call === "invalid_ignoring_error") await transaction.getRows([5 as unknown as string]).catch(() => {});
+    if (step.call === "get_without_waiting") transaction.getRows(step.keys.map(decodeBytes)).catch(() => {});
+    if (step.call === "late_oversized_get") setTimeout(() => void transaction.getRows([Buffer.alloc(33 << 20)]).catch(() => {}), step.duration_milliseconds);
     if (step.call === "get") rows.push(...(await transaction.getRows(step.keys.map(decodeBytes), { forUpdate: true })));
     if (step.call === "get_ignoring_error") await transaction.getRows(step.keys.map(decodeBytes)).catch(() => {});
     if (step.call === "scan") rows.push(...(await collectRows(transaction.scanRows(decodeScan(step)))));
@@ -112,7 +133,8 @@ async function runSteps(transaction: parakv.Transaction, steps: Request[]): Prom
 
 async function collectChanges(request: Request): Promise<object[][]> {
   const transactions = [];
-  for await (const { timestamp, changes } of client.readChanges({ after: BigInt(request.timestamp), until: BigInt(request.until), spans: [decodeSpan(request)] })) {
+  const feed = passSpan(request, (span) => client.readChanges({ after: BigInt(request.timestamp), until: BigInt(request.until), spans: [span] }));
+  for await (const { timestamp, changes } of feed) {
     if (changes.length > 0) transactions.push(changes.map(({ key, value, isDeleted }) => encodeRow({ key, value, exists: !isDeleted, commitTimestamp: timestamp })));
     if (changes.some((change) => request.keys?.includes(change.key.toString("base64")))) break;
   }
@@ -139,7 +161,13 @@ async function runRequest(request: Request): Promise<object> {
   const readTimestamp = BigInt(request.timestamp);
   switch (request.call) {
     case "batch":
-      return encodeCommit(await client.commitBatch(request.operations.map(decodeOperation)));
+      return encodeCommit(await passOperations(request, (operations) => client.commitBatch(operations)));
+    case "generator_transaction":
+      return encodeCommit(
+        await client.runTransaction(async function* (transaction) {
+          yield await runSteps(transaction, request.steps ?? []);
+        }),
+      );
     case "transaction": {
       const result = await client.runTransaction((transaction) => runSteps(transaction, request.steps ?? []));
       return { ...encodeCommit(result), rows: result.value.map(encodeRow) };
@@ -147,7 +175,7 @@ async function runRequest(request: Request): Promise<object> {
     case "get":
       return { rows: (await client.getRows(request.keys.map(decodeBytes), { readTimestamp })).map(encodeRow) };
     case "scan":
-      return { rows: (await collectRows(client.scanRows({ ...decodeScan(request), readTimestamp }))).map(encodeRow) };
+      return { rows: (await collectRows(passSpan(request, (span) => client.scanRows({ ...decodeScan(request), ...span, readTimestamp })))).map(encodeRow) };
     case "snapshot":
       return { timestamp: String(await client.openSnapshot()) };
     case "outcome":

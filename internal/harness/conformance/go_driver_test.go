@@ -93,7 +93,12 @@ type rowReader interface {
 }
 
 func (d goDriver) scanRows(reader rowReader, sent request) (rows []row, _ error) {
-	for scanned, err := range reader.Scan(d.ctx, decodeSpan(sent), client.ScanOptions{Reverse: sent.Reverse, Limit: sent.Limit}) {
+	span := decodeSpan(sent)
+	scan := reader.Scan(d.ctx, span, client.ScanOptions{Reverse: sent.Reverse, Limit: sent.Limit})
+	if sent.OverwritesArguments {
+		copy(span.Start, span.End)
+	}
+	for scanned, err := range scan {
 		if err != nil {
 			return nil, err
 		}
@@ -116,7 +121,10 @@ func (d goDriver) runSteps(transaction *client.Transaction, steps []request) (ro
 func (d goDriver) runStep(transaction *client.Transaction, step request) ([]row, error) {
 	switch step.Call {
 	case "batch":
-		return nil, transaction.Apply(d.ctx, decodeOperations(step.Operations)...)
+		return nil, d.applyOperations(transaction, step)
+	case "invalid_ignoring_error":
+		_ = transaction.Apply(d.ctx, client.Operation{})
+		return nil, nil
 	case "get":
 		rows, err := transaction.GetManyForUpdate(d.ctx, decodeKeys(step.Keys)...)
 		return encodeRows(rows...), err
@@ -135,9 +143,23 @@ func (d goDriver) runStep(transaction *client.Transaction, step request) ([]row,
 	return nil, errCallback
 }
 
+func (d goDriver) applyOperations(transaction *client.Transaction, step request) error {
+	if !step.OverwritesArguments {
+		return transaction.Apply(d.ctx, decodeOperations(step.Operations)...)
+	}
+	value := []byte(step.Operations[0].Value)
+	defer clear(value)
+	return transaction.Put(d.ctx, []byte(step.Operations[0].Key), value)
+}
+
 func (d goDriver) collectChanges(sent request) (transactions [][]row, _ error) {
 	options := client.ChangeOptions{Spans: []client.Span{decodeSpan(sent)}, After: client.Timestamp(sent.Timestamp), Until: client.Timestamp(sent.Until)}
-	for event, err := range d.db.ReadChanges(d.ctx, options) {
+	feed := d.db.ReadChanges(d.ctx, options)
+	if sent.OverwritesArguments {
+		options.Spans[0].Start[0]--
+		options.Spans[0].End[0]--
+	}
+	for event, err := range feed {
 		if err != nil {
 			return nil, err
 		}

@@ -39,11 +39,14 @@ type operation struct {
 
 type request struct {
 	ID int `json:"id"`
-	// Call is batch, transaction, get, scan, snapshot, outcome, changes or load.
+	// Call is batch, transaction, get, scan, snapshot, outcome, changes, load, or
+	// generator_transaction, whose callback is a generator function.
 	Call       string      `json:"call"`
 	Operations []operation `json:"operations"`
 	// Steps are the body of a transaction. Their Call is batch, get (for update), get_ignoring_error, scan,
-	// increment, which reads Keys[0] and puts its successor, or fail, which raises an error in the callback.
+	// increment, which reads Keys[0] and puts its successor, fail, which raises an error in the callback, or
+	// invalid_ignoring_error, which passes an invalid operation. In TypeScript it may also be get_without_waiting, or
+	// late_oversized_get, which runs after DurationMilliseconds and is not awaited.
 	Steps []request `json:"steps"`
 	// Keys are those to read. A feed stops after a change of one, and a load transfers between them.
 	Keys    []binary `json:"keys,omitempty"`
@@ -57,6 +60,8 @@ type request struct {
 	TransactionID        binary `json:"transaction_id"`
 	WorkerCount          int    `json:"worker_count"`
 	DurationMilliseconds int64  `json:"duration_milliseconds"`
+	// OverwritesArguments makes a batch, a scan or a feed overwrite its arguments as soon as the client has taken them.
+	OverwritesArguments bool `json:"overwrites_arguments"`
 }
 
 type row struct {

@@ -4,7 +4,7 @@ import random
 import re
 import threading
 import time
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,7 +22,7 @@ from parakv._errors import (
     UnavailableError,
 )
 from parakv._node_pool import NodeConnection, NodePool, Response
-from parakv._requests import Bytes, encode_keys, encode_span, scan_pages
+from parakv._requests import Bytes, copy_operations, encode_keys, encode_span, scan_pages
 from parakv._transaction import Transaction, TransactionStream
 from parakv.v1 import key_value_pb2 as api
 from parakv.v1.change_feed_pb2 import ReadChangesRequest
@@ -90,7 +90,7 @@ class Client:
 
     def commit_batch(self, operations: Iterable[api.Operation]) -> CommitResult:
         """Apply operations in order, all or none, at most once."""
-        batch = list(operations)
+        batch = copy_operations(operations)
         if not batch:
             raise ValueError("operations must not be empty")
 
@@ -118,6 +118,8 @@ class Client:
                     if error is transaction.failure:
                         raise
                     raise _CallbackError(error) from None
+                if isinstance(value, Awaitable | Generator | AsyncGenerator):
+                    raise TypeError(f"callback returned type={type(value).__name__}, which cannot run in a transaction")
                 transaction_id = transaction.prepare_commit()
                 if not transaction_id:
                     return TransactionResult(0, [], value)

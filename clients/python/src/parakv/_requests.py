@@ -9,7 +9,21 @@ Bytes = str | bytes
 
 
 def encode_bytes(data: Bytes) -> bytes:
-    return data.encode() if isinstance(data, str) else data
+    if isinstance(data, str):
+        return data.encode()
+    # protobuf would take None as empty.
+    if not isinstance(data, bytes):
+        raise TypeError(f"a key or a value must be str or bytes, but has type={type(data).__name__}")
+    return data
+
+
+def copy_operations(operations: Iterable[api.Operation]) -> list[api.Operation]:
+    """Return operations that later changes by the caller do not affect."""
+    copies = []
+    for operation in operations:
+        copies.append(api.Operation())
+        copies[-1].CopyFrom(operation)
+    return copies
 
 
 def encode_keys(keys: Iterable[Bytes]) -> list[bytes]:
@@ -94,8 +108,16 @@ def add(
 def scan_pages(
     request: api.ScanRequest, limit: int | None, read_page: Callable[[api.ScanRequest], api.ScanResponse]
 ) -> Iterator[api.Row]:
-    """Yield the rows of the pages that read_page returns, up to limit."""
-    request.is_limit_final = limit is not None
+    """Yield the rows of the pages that read_page returns, up to limit, which it validates at the call."""
+    if limit is not None:
+        request.limit = limit
+        request.is_limit_final = True
+    return _iterate_rows(request, limit, read_page)
+
+
+def _iterate_rows(
+    request: api.ScanRequest, limit: int | None, read_page: Callable[[api.ScanRequest], api.ScanResponse]
+) -> Iterator[api.Row]:
     row_count = 0
     while row_count != limit:
         request.limit = 0 if limit is None else limit - row_count

@@ -1,12 +1,14 @@
 """Interactive transactions."""
 
+import threading
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from queue import SimpleQueue
 from typing import Protocol
 
 from parakv._errors import convert_status
 from parakv._node_pool import NodeConnection, encode_message
-from parakv._requests import Bytes, encode_keys, encode_span, scan_pages
+from parakv._requests import Bytes, copy_operations, encode_keys, encode_span, scan_pages
 from parakv.v1 import key_value_pb2 as api
 
 
@@ -30,7 +32,7 @@ class TransactionStream:
 
     def __init__(self, node: NodeConnection, options: api.TransactionOptions, deadline: float) -> None:
         self.operations: list[api.Operation] = []
-        # The error that ended the stream. Every later step raises it.
+        # The first error of a step. Every later step raises it.
         self.failure: BaseException | None = None
         self._options = options
         self._requests: SimpleQueue[bytes] = SimpleQueue()
@@ -43,24 +45,32 @@ class TransactionStream:
         self._sent_operation_count = 0
         self._step_count = 0
         self._is_finished = False
+        # Held during each step, and from prepare_commit on. Nothing waits for it.
+        self._step_lock = threading.Lock()
 
     def get_rows(self, keys: Iterable[Bytes], *, for_update: bool = False) -> list[api.Row]:
-        request = api.GetRequest(keys=encode_keys(keys), for_update=for_update)
-        return list(self._send_step(api.TransactionStep(get=request)).get.rows)
+        with self._record_failure():
+            request = api.GetRequest(keys=encode_keys(keys), for_update=for_update)
+        return list(self._run_read(api.TransactionStep(get=request)).get.rows)
 
     def scan_rows(
         self, start: Bytes = b"", end: Bytes = b"", *, reverse: bool = False, limit: int | None = None
     ) -> Iterator[api.Row]:
-        request = api.ScanRequest(span=encode_span(start, end), reverse=reverse)
-        return scan_pages(request, limit, lambda page: self._send_step(api.TransactionStep(scan=page)).scan)
+        with self._record_failure():
+            request = api.ScanRequest(span=encode_span(start, end), reverse=reverse)
+            return scan_pages(request, limit, lambda page: self._run_read(api.TransactionStep(scan=page)).scan)
 
     def add_operations(self, *operations: api.Operation) -> None:
-        self._check_open()
-        self.operations.extend(operations)
+        with self._record_failure():
+            self._check_open()
+            self.operations.extend(copy_operations(operations))
 
     def prepare_commit(self) -> bytes:
         """Return the ID that the commit needs, or b"" if the transaction has no read and no operation."""
         self._check_open()
+        self._is_finished = True
+        if not self._step_lock.acquire(blocking=False):
+            raise RuntimeError("the transaction's callback returned before its reads had finished")
         if self._step_count == 0 and self.operations:
             self._send_step(api.TransactionStep())
         return self._transaction_id
@@ -75,29 +85,44 @@ class TransactionStream:
         self._responses.close()
         self._requests.put(b"")
 
+    @contextmanager
+    def _record_failure(self) -> Iterator[None]:
+        """Make an exception fail the transaction, so that catching it cannot commit a part of the work."""
+        try:
+            yield
+        except BaseException as error:
+            self.failure = self.failure or error
+            raise
+
     def _check_open(self) -> None:
         if self._is_finished:
             raise RuntimeError("the transaction was used after its callback returned")
         if self.failure is not None:
             raise self.failure
 
+    def _run_read(self, step: api.TransactionStep) -> api.TransactionStepResponse:
+        with self._record_failure():
+            self._check_open()
+            if not self._step_lock.acquire(blocking=False):
+                raise RuntimeError("the transaction was used by two threads at once")
+            response = self._send_step(step)
+            self._step_lock.release()
+            return response
+
     def _send_step(self, step: api.TransactionStep) -> api.TransactionStepResponse:
-        self._check_open()
+        if self.failure is not None:
+            raise self.failure
         self._step_count += 1
         step.step_number = self._step_count
         if self._step_count == 1:
             step.begin.options.CopyFrom(self._options)
         step.operations.extend(self.operations[self._sent_operation_count :])
-        self._sent_operation_count = len(self.operations)
-        try:
-            self._requests.put(encode_message(step))
-            if step.HasField("commit"):
-                self._requests.put(b"")
-            response = next(self._responses, None)
-            if response is None:
-                raise convert_status("UNAVAILABLE", "the Transact stream ended without a response")
-        except BaseException as error:
-            self.failure = error
-            raise
+        self._sent_operation_count += len(step.operations)
+        self._requests.put(encode_message(step))
+        if step.HasField("commit"):
+            self._requests.put(b"")
+        response = next(self._responses, None)
+        if response is None:
+            raise convert_status("UNAVAILABLE", "the Transact stream ended without a response")
         self._transaction_id = self._transaction_id or response.transaction_id
         return response
