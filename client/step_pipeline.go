@@ -29,6 +29,10 @@ type stepPipeline struct {
 	lastStepNumber   uint32
 	// calls are the steps whose results were not taken yet, oldest first.
 	calls []*call
+	// rollbackCall is that of rollBack, until its result is taken.
+	rollbackCall *call
+	// hasLastStepFailed is set once the node has failed the step of waitForLast, or has not responded to it.
+	hasLastStepFailed bool
 }
 
 // send queues step and does not wait. The first step begins the transaction with
@@ -80,6 +84,7 @@ func (p *stepPipeline) waitForLast(ctx context.Context) (*parakvv1.TransactionSt
 	if err == nil {
 		return response.GetStep(), nil
 	}
+	p.hasLastStepFailed = true
 	p.state.observeFailure(response)
 	// Whether the last step was sent is known only from its own error.
 	if earlierErr := p.takeFinishedResults(); earlierErr != nil && response != nil && !isResponseMissing(err) && !isResponseMissing(earlierErr) {
@@ -140,7 +145,7 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 	p.connection, p.id = connection, connection.createTransactionID(recordKey, p.deadline)
 	connection.openTransactionCount.Add(1)
 	p.markEnded = sync.OnceFunc(func() { connection.openTransactionCount.Add(-1) })
-	p.stopAutoRollback = context.AfterFunc(p.ctx, p.sendRollback)
+	p.stopAutoRollback = context.AfterFunc(p.ctx, func() { p.sendRollback() })
 	step.Begin = &parakvv1.BeginTransaction{
 		Options:                 p.db.buildOptions(p.state.priority),
 		IdleTimeoutMicroseconds: uint64(p.db.config.IdleTimeout.Microseconds()),
@@ -161,16 +166,38 @@ func (p *stepPipeline) release() {
 func (p *stepPipeline) rollBack() {
 	if p.connection != nil {
 		p.stopAutoRollback()
-		p.sendRollback()
+		p.rollbackCall = p.sendRollback()
 	}
 }
 
+// preferCancellation returns ErrCanceled instead of the retryable failure that caused the rollback, if an
+// operator canceled the transaction first. For a failure of the client's own, only the rollback's response shows that.
+func (p *stepPipeline) preferCancellation(failure error) error {
+	rollback := p.rollbackCall
+	if rollback == nil || p.hasLastStepFailed || !errors.Is(failure, ErrUnavailable) {
+		return failure
+	}
+	p.rollbackCall = nil
+	ctx, cancel := context.WithTimeout(p.ctx, p.db.config.RequestTimeout)
+	defer cancel()
+	// Unlike waitForCall, this keeps an unsent rollback in the queue.
+	select {
+	case <-rollback.done:
+		if _, err := rollback.takeResult(); errors.Is(err, ErrCanceled) {
+			return err
+		}
+	case <-ctx.Done():
+	}
+	return failure
+}
+
 // sendRollback may run on any goroutine. It cannot undo a commit that was sent.
-func (p *stepPipeline) sendRollback() {
+func (p *stepPipeline) sendRollback() *call {
 	defer p.markEnded()
 	// An error means that the stream is closed, which rolls back as well.
-	_, _ = p.connection.startCall(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
+	rollback, _ := p.connection.startCall(&parakvv1.Request{Body: &parakvv1.Request_Step{Step: &parakvv1.TransactionStep{
 		TransactionId: p.id,
 		Action:        &parakvv1.TransactionStep_Rollback{Rollback: &parakvv1.RollbackTransaction{}},
 	}}})
+	return rollback
 }

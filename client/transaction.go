@@ -71,7 +71,7 @@ func (db *DB) RunTransaction(ctx context.Context, body func(txn *Transaction) er
 			// wraps a retryable error of another call.
 			bodyErr, err = err, nil
 		}
-		return err
+		return txn.steps.preferCancellation(err)
 	})
 	result.AttemptCount = state.attemptCount
 	return result, cmp.Or(bodyErr, err)
@@ -215,7 +215,9 @@ func (t *Transaction) runStep(step func() error) error {
 // runCall makes the first error permanent.
 func (t *Transaction) runCall(step func() error) error {
 	if t.failure == nil {
-		t.failure = t.steps.endPause()
+		if err := t.steps.endPause(); err != nil {
+			t.failure = t.steps.preferCancellation(err)
+		}
 	}
 	if t.failure == nil {
 		if t.failure = step(); t.failure != nil {

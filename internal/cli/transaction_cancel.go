@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,7 @@ func newTransactionCancelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cancel TRANSACTION_ID",
 		Short: "Abort a transaction and release its locks",
-		Long:  "Aborts a transaction and releases its locks. Its client gets an error that it does not retry.\nPrints the final outcome: aborted (exit code 0), committed (1) or expired (4).",
+		Long:  "Aborts a transaction and releases its locks. Its client gets an error that it does not retry.\nPrints the final outcome: aborted (exit code 0), committed (1), expired (4), or\nretryable (6) if it is aborted, but its client does not get that error.",
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addConnectionFlags(command, parakvv1.DefaultRequestTimeout)
@@ -26,17 +27,22 @@ func newTransactionCancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := cancelAtCoordinator(command, flags.endpoints, id); err != nil {
-			return err
+		cancelErr := cancelAtCoordinator(command, flags.endpoints, id)
+		if cancelErr != nil && !errors.Is(cancelErr, adminclient.ErrMayBeRetried) {
+			return cancelErr
 		}
 		return reportOutcome(command, flags, func(ctx context.Context, db *client.DB) (outcomeRecord, error) {
-			return queryOutcome(ctx, db, id, errors.New("the transaction committed before it could be canceled"), nil)
+			record, err := queryOutcome(ctx, db, id, errors.New("the transaction committed before it could be canceled"), nil)
+			if err == nil && cancelErr != nil {
+				err = fmt.Errorf("the transaction is aborted, but may run again under another ID; see 'parakv transaction list': %w", cancelErr)
+				return outcomeRecord{Outcome: "retryable"}, exitError{err, exitAborted}
+			}
+			return record, err
 		})
 	}
 	return command
 }
 
-// cancelAtCoordinator tolerates an unreachable coordinator, because the query of the outcome aborts the transaction too.
 func cancelAtCoordinator(command *cobra.Command, endpoints []string, id client.TransactionID) error {
 	pool, err := newAdminPool(command)
 	if err != nil {
@@ -48,10 +54,5 @@ func cancelAtCoordinator(command *cobra.Command, endpoints []string, id client.T
 	if err != nil {
 		return err
 	}
-	err = pool.CancelAtCoordinator(command.Context(), cluster.Nodes, id)
-	if err == nil || adminclient.IsDenied(err) {
-		return err
-	}
-	command.PrintErrf("parakv: %v; if that node is running, the locks stay until the transaction blocks a request\n", err)
-	return nil
+	return pool.CancelAtCoordinator(command.Context(), cluster.Nodes, id)
 }

@@ -13,11 +13,10 @@ func (n *Node) ListTransactions(limit int, done func(*parakvv1.ListTransactionsR
 	})
 }
 
-// CancelTransaction calls done on a loop once the abort of the transaction has started, or is impossible on this node.
+// CancelTransaction is Coordinator.CancelTransaction. It calls done on a loop.
 func (n *Node) CancelTransaction(id parakvv1.TransactionID, done func(*parakvv1.CancelTransactionResponse)) {
 	s := n.getCoordinatorShard(id.Nonce)
 	s.post(func() {
-		s.coordinator.CancelTransaction(id)
-		done(&parakvv1.CancelTransactionResponse{})
+		s.coordinator.CancelTransaction(id, func(isCanceled bool) { done(&parakvv1.CancelTransactionResponse{MayBeRetried: !isCanceled}) })
 	})
 }

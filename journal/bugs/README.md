@@ -14,6 +14,7 @@ The [design decisions](../README.md) have their own index.
 - [A delayed batch without an ID landed at any time on a stream](transactions/batch-without-id-lands-late-on-a-stream.md)
 - [A blocked scan aborted commits outside its span](transactions/blocked-scan-aborts-commits-outside-its-span.md)
 - [A busy leaseholder was reported as unavailable](transactions/busy-leaseholder-reported-as-unavailable.md)
+- [A canceled batch that waited as a duplicate was retried, and committed](transactions/canceled-duplicate-is-retried.md)
 - [An accepted `min_cluster_time` broke the clock](transactions/cluster-time-at-clock-limit-hides-commits.md)
 - [A commit after a majority loss locked healthy keys](transactions/commit-after-majority-loss-locks-healthy-keys.md)
 - [A commit without an ID landed long after its call had ended](transactions/commit-without-id-lands-after-its-call.md)
@@ -250,6 +251,7 @@ The [design decisions](../README.md) have their own index.
 - [A burst of large gRPC commits closed their connection](clients/burst-of-unary-commits-closes-grpc-connection.md)
 - [A busy client never committed a transaction](clients/busy-client-never-commits-a-transaction.md)
 - [A busy client took its own delay for silence](clients/busy-grpc-client-takes-own-delay-for-silence.md)
+- [The Go client retried a canceled transaction after its idle timeout](clients/canceled-idle-transaction-is-retried.md)
 - [No commit succeeded behind a load balancer](clients/client-behind-load-balancer-never-commits.md)
 - [A client behind a load balancer stayed on a drained node](clients/client-behind-load-balancer-stays-on-drained-node.md)
 - [A client behind a load balancer stayed on the minority side](clients/client-behind-load-balancer-stays-on-minority-side.md)
@@ -338,6 +340,7 @@ The [design decisions](../README.md) have their own index.
 
 ## Operations
 
+- [`transaction cancel` aborted a transaction although the node had refused the action](operations/cancel-ignores-a-refusal.md)
 - [A closed pipe killed a write command](operations/closed-pipe-kills-a-write-command.md)
 - [A command that changed nothing did not supersede a delayed one](operations/command-without-effect-supersedes-nothing.md)
 - [Commands failed behind a load balancer with one failed node](operations/commands-fail-behind-a-load-balancer.md)

@@ -277,7 +277,10 @@ func (x *CancelTransactionRequest) GetTransactionId() []byte {
 }
 
 type CancelTransactionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the client does not get CANCELED, because the transaction had ended or is unknown to this node.
+	// Unless the outcome is COMMITTED, the client may then run it again under another transaction_id.
+	MayBeRetried  bool `protobuf:"varint,1,opt,name=may_be_retried,json=mayBeRetried,proto3" json:"may_be_retried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +315,13 @@ func (*CancelTransactionResponse) Descriptor() ([]byte, []int) {
 	return file_parakv_v1_transactions_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *CancelTransactionResponse) GetMayBeRetried() bool {
+	if x != nil {
+		return x.MayBeRetried
+	}
+	return false
+}
+
 var File_parakv_v1_transactions_proto protoreflect.FileDescriptor
 
 const file_parakv_v1_transactions_proto_rawDesc = "" +
@@ -334,8 +344,9 @@ const file_parakv_v1_transactions_proto_rawDesc = "" +
 	"\x15blocking_microseconds\x18\a \x01(\x04R\x14blockingMicroseconds\x12\x1b\n" +
 	"\tkey_count\x18\b \x01(\rR\bkeyCount\"A\n" +
 	"\x18CancelTransactionRequest\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"\x1b\n" +
-	"\x19CancelTransactionResponse2\xcb\x01\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"A\n" +
+	"\x19CancelTransactionResponse\x12$\n" +
+	"\x0emay_be_retried\x18\x01 \x01(\bR\fmayBeRetried2\xcb\x01\n" +
 	"\fTransactions\x12[\n" +
 	"\x10ListTransactions\x12\".parakv.v1.ListTransactionsRequest\x1a#.parakv.v1.ListTransactionsResponse\x12^\n" +
 	"\x11CancelTransaction\x12#.parakv.v1.CancelTransactionRequest\x1a$.parakv.v1.CancelTransactionResponseB9Z7github.com/lemonfield-pay/parakv/api/parakv/v1;parakvv1b\x06proto3"

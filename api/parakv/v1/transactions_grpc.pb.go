@@ -31,8 +31,8 @@ const (
 type TransactionsClient interface {
 	// ListTransactions returns those without an outcome, oldest first.
 	ListTransactions(ctx context.Context, in *ListTransactionsRequest, opts ...grpc.CallOption) (*ListTransactionsResponse, error)
-	// CancelTransaction starts to abort one, whose client then gets CANCELED. It has no effect
-	// on any other transaction_id. A commit can still succeed, so call KeyValue.GetOutcome next.
+	// CancelTransaction aborts one, whose client then gets CANCELED. It has no effect on any
+	// other transaction_id. A commit can still succeed, so call KeyValue.GetOutcome next.
 	CancelTransaction(ctx context.Context, in *CancelTransactionRequest, opts ...grpc.CallOption) (*CancelTransactionResponse, error)
 }
 
@@ -72,8 +72,8 @@ func (c *transactionsClient) CancelTransaction(ctx context.Context, in *CancelTr
 type TransactionsServer interface {
 	// ListTransactions returns those without an outcome, oldest first.
 	ListTransactions(context.Context, *ListTransactionsRequest) (*ListTransactionsResponse, error)
-	// CancelTransaction starts to abort one, whose client then gets CANCELED. It has no effect
-	// on any other transaction_id. A commit can still succeed, so call KeyValue.GetOutcome next.
+	// CancelTransaction aborts one, whose client then gets CANCELED. It has no effect on any
+	// other transaction_id. A commit can still succeed, so call KeyValue.GetOutcome next.
 	CancelTransaction(context.Context, *CancelTransactionRequest) (*CancelTransactionResponse, error)
 	mustEmbedUnimplementedTransactionsServer()
 }

@@ -115,6 +115,9 @@ func (t *transaction) fail(failure *parakvv1.Error) {
 	t.applyEvent(commitstate.Event{Kind: commitstate.AbortReported})
 	t.context.Metrics.Count(metrics.TransactionAborted)
 	t.abortedIDs.Add(t.meta.ID)
+	if t.isCancellationRequested {
+		failure = t.recordCancellation()
+	}
 	t.failSteps(failure)
 }
 

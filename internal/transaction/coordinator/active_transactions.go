@@ -53,11 +53,3 @@ func (t *transaction) describeActivity() string {
 		return "running"
 	}
 }
-
-// CancelTransaction aborts the transaction if this loop coordinates it and it can still abort.
-func (c *Coordinator) CancelTransaction(id parakvv1.TransactionID) {
-	t := c.transactions[ConvertFromClientID(id).ID]
-	if t != nil && bytes.Equal(t.encodedID, id.Encode()) && t.getState().CanAbort() {
-		t.abort(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CANCELED, "an operator canceled transaction %v", t.meta.ID))
-	}
-}

@@ -49,9 +49,11 @@ type Coordinator struct {
 	// them that cannot commit. Both are complete for deadlines from idHorizon.
 	usedIDs, abortedIDs kv.TransactionSet
 	idHorizon           hlc.Timestamp
-	rejectedSteps       map[string][]rejectedStep
-	writeGates          map[kv.GroupID]reportedGate
-	timers              []timer
+	// canceledIDs are the latest of the aborted IDs whose failure is CANCELED.
+	canceledIDs   []kv.TransactionID
+	rejectedSteps map[string][]rejectedStep
+	writeGates    map[kv.GroupID]reportedGate
+	timers        []timer
 	// preciseTimers is ordered by dueAt.
 	preciseTimers []timer
 	readBudget
@@ -178,8 +180,10 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 	case begin != nil:
 		t, failure = c.begin(meta, encodedID, begin, s)
 	case s.isRollback:
-		c.respondInOrder(encodedID, s, nil)
+		c.respondInOrder(encodedID, s, c.findCancellation(meta.ID))
 		return nil
+	case c.isCanceled(meta.ID):
+		failure = newCanceledError(meta.ID)
 	case s.rejection != nil:
 		failure = s.rejection
 	default:

@@ -92,7 +92,12 @@ type transaction struct {
 	order         stepOrder
 	// isClientDone is set once a commit or rollback has its response.
 	isClientDone bool
-	client       *Client
+	// isEndReported is set once a step has its response after the end of the transaction.
+	isEndReported bool
+	// isCancellationRequested makes CANCELED the failure of any abort.
+	isCancellationRequested bool
+
+	client *Client
 	// connection may be nil, unless sendsHeartbeats is set.
 	connection      *Connection
 	sendsHeartbeats bool
@@ -172,8 +177,9 @@ func (t *transaction) runSteps() {
 		t.startStep(t.steps[0])
 	}
 	for len(t.steps) > 0 && t.getState().HasEnded() {
+		t.isEndReported = true
 		switch s := t.takeStep(); {
-		case s.isRollback:
+		case s.isRollback && !t.isCanceled(t.meta.ID):
 			s.succeed(&parakvv1.TransactionStepResponse{})
 		case t.failure != nil:
 			s.fail(t.failure)
