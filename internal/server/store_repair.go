@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,41 +10,42 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
-// minTransientCorruptionInterval is the shortest time between two failures that no
-// table explains for which the second still counts as a transient read error.
-const minTransientCorruptionInterval = time.Hour
+// minTransientFailureInterval is the shortest time between two failures that no damaged
+// file explains for which the second still reopens the store.
+const minTransientFailureInterval = time.Hour
 
 // runStoreWithRepairs runs the store again after corruption: with its tables repaired
 // or, failing that, without its rows, so that its replicas keep voting. It returns
 // mvcc.ErrCorrupt only if the metadata is unreadable too, or for an unverified copy.
+//
+// Only a file that fails its own check costs data. A software error can match mvcc.ErrCorrupt
+// too, and would recur on the other replicas.
 func (s *Server) runStoreWithRepairs(ctx context.Context) error {
-	var transientAt, unreadableAt time.Time
+	var transientAt time.Time
 	for ctx.Err() == nil {
 		cause := s.runStore(ctx)
-		isUnreadable := mvcc.FindUnreadableTable(cause) != ""
-		if (!errors.Is(cause, mvcc.ErrCorrupt) && !isUnreadable) || s.isUnverifiedCopy {
+		if (!errors.Is(cause, mvcc.ErrCorrupt) && mvcc.FindUnreadableTable(cause) == "") || s.isUnverifiedCopy {
 			return cause
 		}
 		isRepaired, err := s.repairTables(ctx, cause)
 		switch {
 		case isRepaired:
-		case err != nil && !errors.Is(err, mvcc.ErrCorrupt):
-			return fmt.Errorf("repair the store after %q: %w", cause.Error(), err)
-		case err == nil && isUnreadable:
-			// The disk has returned no wrong byte, so the node keeps its rows.
-			if time.Since(unreadableAt) < minTransientCorruptionInterval {
-				return fmt.Errorf("reads of intact tables failed twice within interval=%v: %s", minTransientCorruptionInterval, cause.Error())
-			}
-			unreadableAt = time.Now()
-		case err == nil && time.Since(transientAt) >= minTransientCorruptionInterval:
-			transientAt = time.Now()
-		default:
+		case errors.Is(err, mvcc.ErrCorrupt):
 			if markErr := mvcc.MarkRowsLost(s.getStoreOptions()); errors.Is(markErr, os.ErrExist) {
-				return cmp.Or(err, cause)
+				return err
 			} else if markErr != nil {
 				return fmt.Errorf("mark the rows as lost after %q: %w", cause.Error(), markErr)
 			}
 			s.config.Logger.Error("the store is corrupt beyond repair", "cause", cause, "repair_error", err)
+		case err != nil:
+			return fmt.Errorf("repair the store after %q: %w", cause.Error(), err)
+		case time.Since(transientAt) >= minTransientFailureInterval:
+			transientAt = time.Now()
+		case errors.Is(cause, mvcc.ErrCorruptManifest):
+			return cause
+		default:
+			// The error does not wrap cause, so that the caller keeps the data.
+			return fmt.Errorf("the store failed twice within interval=%v, and is kept because its tables are intact: %s", minTransientFailureInterval, cause.Error())
 		}
 	}
 	return context.Canceled

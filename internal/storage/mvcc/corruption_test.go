@@ -158,8 +158,10 @@ func TestDamagedManifestRemovesNoTable(t *testing.T) {
 		for _, files := range []storeFiles{flipped, truncated} {
 			if store, err := Open(files.options); err == nil {
 				requireNoError(t, store.Close())
-			} else {
+			} else if _, namesTable := errors.AsType[*tablefs.TableError](err); namesTable {
 				requireErrorIs(t, err, ErrCorrupt)
+			} else {
+				requireErrorIs(t, err, ErrCorruptManifest)
 			}
 			requireEqual(t, "tables", files.listPaths(tablefs.IsTableName), original.listPaths(tablefs.IsTableName))
 		}

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
@@ -10,6 +11,9 @@ import (
 
 // ErrCorrupt reports stored bytes that fail a checksum or cannot be decoded.
 var ErrCorrupt = rowcodec.ErrCorrupt
+
+// ErrCorruptManifest reports that Pebble's list of the tables is damaged or missing. It matches ErrCorrupt.
+var ErrCorruptManifest = fmt.Errorf("%w: the store's manifest is unusable", ErrCorrupt)
 
 // StorageError is the permanent failure of a Store.
 type StorageError = tablefs.StorageError

@@ -157,7 +157,10 @@ func (s *Store) openPebble() error {
 	if err == nil {
 		s.tableCache = pointread.NewCache(pebbleOptions.FS, blocks, s.options.TableFilterBytes)
 	}
-	return tablefs.MarkCorruption(err, os.ErrNotExist, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine)
+	if errors.Is(tablefs.MarkCorruption(err, os.ErrNotExist, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine), ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrCorruptManifest, err)
+	}
+	return err
 }
 
 func (s *Store) openDatabase() error {
