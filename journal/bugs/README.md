@@ -192,6 +192,9 @@ The [design decisions](../README.md) have their own index.
 - [The queue of preloads had no limit](storage/unbounded-preload-queue.md)
 - [An unreadable file ends its node at each start](storage/unreadable-file-ends-node-at-each-start.md)
 - [An unreadable table ended its node at each start](storage/unreadable-table-ends-node-at-each-start.md)
+- [A replica copy omitted rows beside large values](storage/copy-omits-rows-beside-large-values.md)
+- [A software error discarded an intact store](storage/software-error-discards-an-intact-store.md)
+- [A cached deletion hid a restored row](storage/cached-deletion-hides-a-restored-row.md)
 
 ## Peer network
 

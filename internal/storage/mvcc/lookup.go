@@ -100,6 +100,10 @@ func (s *Session) findFlushedRow(buffers *writebuffer.Set, prefix rowcodec.Hashe
 		return s.seekTables(key)
 	}
 	newest := s.store.versionCache.copyRow(&s.cachedRow, prefix)
+	if newest != nil && s.store.mayBeCollected(newest) {
+		s.store.versionCache.removeRow(prefix)
+		newest = nil
+	}
 	if newest == nil {
 		generation := s.store.flushGeneration.Load()
 		if newest = s.seekTables(prefix.Prefix); newest == nil {
@@ -112,7 +116,7 @@ func (s *Session) findFlushedRow(buffers *writebuffer.Set, prefix rowcodec.Hashe
 			newest = rowcodec.ChooseFirstRow(buffers.Sealed.FindNewestRow(prefix), newest)
 		}
 		isCurrent := func() bool { return s.store.buffers.Load() == buffers && s.store.flushGeneration.Load() == generation }
-		if s.store.versionCache.insertRow(prefix, newest, isCurrent) {
+		if !s.store.mayBeCollected(newest) && s.store.versionCache.insertRow(prefix, newest, isCurrent) {
 			s.store.background.startGoroutine(s.store.versionCache.growTable)
 		}
 	}
@@ -120,6 +124,12 @@ func (s *Session) findFlushedRow(buffers *writebuffer.Set, prefix rowcodec.Hashe
 		return newest
 	}
 	return s.seekTables(key)
+}
+
+// mayBeCollected reports whether version is a deletion that a merge may have dropped. A cached
+// copy of it would hide an older version that a repair or an import adds afterwards.
+func (s *Store) mayBeCollected(version rowcodec.Row) bool {
+	return len(version.GetValue()) == 0 && rowcodec.GetVersionTimestamp(version.GetKey()) <= s.GetHorizons().Deletion
 }
 
 // seekTables returns Pebble's first row at or above key that has its prefix, or nil.

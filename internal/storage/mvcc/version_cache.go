@@ -31,7 +31,8 @@ type cachedRow [cachedRowBytes]byte
 //
 // Invariant: a cached row exists, and is at least as new as its key's versions
 // in the buffers whose flush has finished. While a buffer clears a span, the
-// cache is not used for that span, and the buffer's flush empties it.
+// cache is not used for that span, and the buffer's flush empties it. A deletion at or
+// below Horizons.Deletion may no longer exist, so a read evicts it.
 type versionCache struct {
 	capacityBytes int64
 	// table starts small. Replacing it with an empty one keeps the invariant.
@@ -180,6 +181,14 @@ func (c *versionCache) updateRow(prefix rowcodec.HashedPrefix, flushed rowcodec.
 		bucket.tags[slot] = 0
 	}
 	return false
+}
+
+func (c *versionCache) removeRow(prefix rowcodec.HashedPrefix) {
+	bucket, _, slot := c.lockBucket(prefix)
+	defer bucket.mutex.Unlock()
+	if slot >= 0 {
+		bucket.tags[slot] = 0
+	}
 }
 
 // removeRowsWithin takes sorted and disjoint bounds.

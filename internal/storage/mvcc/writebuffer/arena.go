@@ -1,6 +1,7 @@
 package writebuffer
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/lemonfield-pay/parakv/internal/base/prefetch"
@@ -15,7 +16,7 @@ const (
 	MaxChunkBytes = 1 << addressOffsetBits
 	// maxHeapChunkBytes limits the chunks that a commit allocates if the pool has none.
 	maxHeapChunkBytes = 64 << 10
-	// LargeRowBytes is the size from which an arena keeps a row instead of a copy.
+	// LargeRowBytes is the size from which a row is a chunk of its own.
 	LargeRowBytes = MaxChunkBytes / 8
 )
 
@@ -34,7 +35,7 @@ type arena struct {
 	// pool may be nil. pooledChunks are those that it can take back.
 	pool         *Pool
 	pooledChunks [][]byte
-	// largeRows are the rows that are chunks of their own.
+	// largeRows are the rows that largeRowPool takes back.
 	largeRows [][]byte
 	// abbreviator is that of all sort entries of the arena.
 	abbreviator
@@ -46,13 +47,25 @@ func newArena(pool *Pool, keys abbreviator) *arena {
 	return a
 }
 
-// AppendRow copies a small row and takes ownership of a large one.
+// appendBatchRow takes ownership of a large row, which a Batch took from largeRowPool, and copies a small one.
+func (a *arena) appendBatchRow(r rowcodec.Row) rowAddress {
+	if len(r) < LargeRowBytes {
+		return a.appendRow(r)
+	}
+	a.largeRows = append(a.largeRows, r)
+	return a.appendRowAsChunk(r)
+}
+
+func (a *arena) appendRowAsChunk(r rowcodec.Row) rowAddress {
+	address := a.appendChunk(r)
+	a.nextAddress = a.appendChunk(a.free)
+	return address
+}
+
+// appendRow copies r, whatever its size.
 func (a *arena) appendRow(r rowcodec.Row) rowAddress {
 	if len(r) >= LargeRowBytes {
-		a.largeRows = append(a.largeRows, r)
-		address := a.appendChunk(r)
-		a.nextAddress = a.appendChunk(a.free)
-		return address
+		return a.appendRowAsChunk(slices.Clone(r))
 	}
 	if len(r) > len(a.free) {
 		if a.free = a.pool.takeChunk(len(r)); a.free == nil {

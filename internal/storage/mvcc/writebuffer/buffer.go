@@ -153,7 +153,8 @@ func (b *Buffer) applyOperation(operation *batchOperation) (addedBytes int) {
 		}
 		return addedBytes
 	}
-	key, entry := operation.row.GetKey(), b.rows.appendEntry(operation.row)
+	key := operation.row.GetKey()
+	entry := b.rows.makeEntry(key, b.rows.appendBatchRow(operation.row))
 	if rowcodec.Keyspace(key[0]).HasPointReads() {
 		b.index.insertRow(operation.prefix, key, entry.address)
 	}

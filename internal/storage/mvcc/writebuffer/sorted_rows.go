@@ -51,8 +51,7 @@ func (s SortedRows) SelectNoRows() SortedRows {
 	return s
 }
 
-// AppendRow adds a row above all others to a result of SelectNoRows. The buffer
-// copies a row below LargeRowBytes, and takes ownership of a larger one.
+// AppendRow adds a copy of a row above all others to a result of SelectNoRows.
 func (s *SortedRows) AppendRow(r rowcodec.Row) { s.entries = append(s.entries, s.rows.appendEntry(r)) }
 
 // MergeRows returns the rows of both lists, which have the same buffer. For equal keys it keeps the row of later.

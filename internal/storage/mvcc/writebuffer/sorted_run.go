@@ -31,8 +31,11 @@ type abbreviatedKey struct {
 	abbreviation uint64
 }
 
-func (a *arena) appendEntry(r rowcodec.Row) sortEntry {
-	return sortEntry{abbreviation: a.abbreviateKey(r.GetKey()).abbreviation, address: a.appendRow(r)}
+// appendEntry copies r.
+func (a *arena) appendEntry(r rowcodec.Row) sortEntry { return a.makeEntry(r.GetKey(), a.appendRow(r)) }
+
+func (a *arena) makeEntry(key []byte, address rowAddress) sortEntry {
+	return sortEntry{abbreviation: a.abbreviateKey(key).abbreviation, address: address}
 }
 
 func (a *arena) getKey(entry sortEntry) []byte { return a.getRow(entry.address).GetKey() }
