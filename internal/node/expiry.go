@@ -14,7 +14,7 @@ func (n *Node) ReplaceExpiryRule(rule directory.ExpiryRule, observedVersion uint
 		if failure != nil {
 			return nil, failure
 		}
-		return next, recordCommand(next, directory.ExpirySubject, observedVersion)
+		return next, convertSupersession(next.RecordExpiryCommand(current, observedVersion, n.clock.Now()))
 	}, func(current, _ *directory.Directory) bool { return current.GetExpiryAge(rule.Prefix) == rule.Age }, done)
 }
 

@@ -37,26 +37,32 @@ func (n *Node) HoldHistoryAfter(observedVersion, id uint64, timestamp hlc.Timest
 }
 
 func recordCommand(next *directory.Directory, subject kv.NodeID, observedVersion uint64) *parakvv1.Error {
-	if err := next.RecordCommand(subject, observedVersion); err != nil {
+	return convertSupersession(next.RecordCommand(subject, observedVersion))
+}
+
+// convertSupersession takes the result of directory.Directory.RecordCommand.
+func convertSupersession(err error) *parakvv1.Error {
+	if err != nil {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT, "%v", err)
 	}
 	return nil
 }
 
-// SetRestore closes the cluster for a restore, or opens it. It advances the clock
-// above minClusterTime first, so a node that receives the change observes that too.
+// SetRestore closes the cluster for a restore, or opens it with rows that have aged until now. It advances
+// the clock above minClusterTime first, so a node that receives the change observes that too.
 func (n *Node) SetRestore(restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
-	n.SetRestoreAfter(0, restoreID, isClosed, minClusterTime, func() bool { return false }, done)
+	request := &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed, MinClusterTime: uint64(minClusterTime), AgeTimestamp: uint64(n.clock.Peek())}
+	n.SetRestoreAfter(request, func() bool { return false }, done)
 }
 
-// SetRestoreAfter is SetRestore with the precondition of directory.Directory.RecordCommand.
+// SetRestoreAfter implements Bulk.SetRestore, with the precondition of directory.Directory.RecordCommand.
 //
 // The change that closes an open cluster may take effect after its caller has left and clients have
 // arrived. It is therefore provisional, and a second change confirms it unless isCancelled.
-func (n *Node) SetRestoreAfter(observedVersion, restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, isCancelled func() bool, done func(*parakvv1.Error)) {
-	n.changeRestoreState(observedVersion, restoreID, isClosed, minClusterTime, func(failure *parakvv1.Error) {
-		if failure == nil && isClosed {
-			n.confirmRestore(restoreID, isCancelled, done)
+func (n *Node) SetRestoreAfter(request *parakvv1.SetRestoreRequest, isCancelled func() bool, done func(*parakvv1.Error)) {
+	n.changeRestoreState(request, func(failure *parakvv1.Error) {
+		if failure == nil && request.Closed {
+			n.confirmRestore(request.RestoreId, isCancelled, done)
 		} else {
 			done(failure)
 		}
@@ -73,16 +79,18 @@ func (n *Node) confirmRestore(restoreID uint64, isCancelled func() bool, done fu
 }
 
 func haveSameRestoreState(current, next *directory.Directory) bool {
-	return current.Maintenance.IsEqual(&next.Maintenance) && current.IsRestoreProvisional() == next.IsRestoreProvisional()
+	return current.Maintenance.IsEqual(&next.Maintenance) && current.IsRestoreProvisional() == next.IsRestoreProvisional() &&
+		current.GetRestoredAgeTime() == next.GetRestoredAgeTime()
 }
 
-func (n *Node) changeRestoreState(observedVersion, restoreID uint64, isClosed bool, minClusterTime hlc.Timestamp, done func(*parakvv1.Error)) {
+func (n *Node) changeRestoreState(request *parakvv1.SetRestoreRequest, done func(*parakvv1.Error)) {
+	isClosed, minClusterTime := request.Closed, hlc.Timestamp(request.MinClusterTime)
 	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
-		next, failure := current.SetRestore(restoreID, isClosed, max(n.clock.Now(), minClusterTime))
+		next, failure := current.SetRestore(request.RestoreId, isClosed, max(n.clock.Now(), minClusterTime))
 		if failure != nil {
 			return nil, failure
 		}
-		if failure := recordCommand(next, directory.RestoreSubject, observedVersion); failure != nil {
+		if failure := recordCommand(next, directory.RestoreSubject, request.ObservedDirectoryVersion); failure != nil {
 			return nil, failure
 		}
 		if isClosed && (current.Maintenance.RestoreID == 0 || current.IsRestoreProvisional()) {
@@ -91,8 +99,11 @@ func (n *Node) changeRestoreState(observedVersion, restoreID uint64, isClosed bo
 		if !isClosed && current.Maintenance.RestoreID == 0 {
 			return next, nil
 		}
-		if !isClosed && n.needsPlainNodeIDs(next) {
-			next.AdmitPlainNodeIDs()
+		if !isClosed {
+			failure = n.recordOpening(current, next, request)
+		}
+		if failure != nil {
+			return nil, failure
 		}
 		failure = n.advanceClockForRestore(minClusterTime)
 		if failure == nil {
@@ -102,6 +113,19 @@ func (n *Node) changeRestoreState(observedVersion, restoreID uint64, isClosed bo
 	}, haveSameRestoreState, done)
 }
 
+// recordOpening completes the successor that ends a restore. It supersedes the
+// restore's changes of the configuration, which a paused process may still send.
+func (n *Node) recordOpening(current, next *directory.Directory, request *parakvv1.SetRestoreRequest) *parakvv1.Error {
+	if n.needsPlainNodeIDs(next) {
+		next.AdmitPlainNodeIDs()
+	}
+	if request.Abandoned {
+		next.Maintenance.RestoredThrough = 0
+	}
+	next.SetRestoredAgeTime(hlc.Timestamp(request.AgeTimestamp))
+	return convertSupersession(errors.Join(next.RecordCommand(directory.SettingsSubject, 0), next.RecordExpiryCommand(current, 0, n.clock.Now())))
+}
+
 // AdvanceRestore implements Bulk.AdvanceRestore. Like SetRestore, it advances the clock first.
 func (n *Node) AdvanceRestore(request *parakvv1.AdvanceRestoreRequest, done func(*parakvv1.Error)) {
 	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
@@ -109,6 +133,7 @@ func (n *Node) AdvanceRestore(request *parakvv1.AdvanceRestoreRequest, done func
 		if failure != nil {
 			return nil, failure
 		}
+		next.SetRestoredAgeTime(hlc.Timestamp(request.AgeTimestamp))
 		return next, n.advanceClockForRestore(hlc.Timestamp(max(request.MinClusterTime, request.RestoredThrough)))
 	}, haveSameRestoreState, done)
 }
@@ -217,6 +242,9 @@ func newRestoreError(clusterRestoreID, requestRestoreID uint64) *parakvv1.Error 
 	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 		"the cluster is closed until `parakv restore` has finished with backup_id=%016x, or `parakv promote` has opened it", clusterRestoreID)
 }
+
+// GetClockStep is liveness.Tracker.GetClockStep. Any goroutine may call it.
+func (n *Node) GetClockStep() hlc.Step { return n.liveness.GetClockStep() }
 
 // DescribeHistoryHolds is Directory.DescribeHistoryHolds for the cached directory and the present.
 func (n *Node) DescribeHistoryHolds() (holdCount int, maxAge time.Duration) {

@@ -62,11 +62,22 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", failure))
 	}
 	current := d.node.GetDirectory()
-	response := &parakvv1.GetRestoreResponse{EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version}
+	// The step is complete only through an earlier reading of the clock.
+	clusterTime := d.node.ReadClusterTime()
+	lastRuleChange, previousRuleChange := current.GetRuleChangeTimes()
+	response := &parakvv1.GetRestoreResponse{
+		EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version, HistoryStart: uint64(current.Maintenance.HistoryStart),
+		ClusterTime: uint64(clusterTime), ClockStep: describeStep(d.node.GetClockStep()), RestoreStep: describeStep(current.GetRestoreStep()),
+		LastRuleChangeTimestamp: uint64(lastRuleChange), PreviousRuleChangeTimestamp: uint64(previousRuleChange),
+	}
 	if !current.IsRestoreProvisional() {
 		response.RestoreId, response.RestoredThrough = current.Maintenance.RestoreID, uint64(current.Maintenance.RestoredThrough)
 	}
 	return response, nil
+}
+
+func describeStep(step hlc.Step) *parakvv1.ClockStep {
+	return &parakvv1.ClockStep{EndTimestamp: uint64(step.End), DurationMicroseconds: uint64(max(step.Duration, 0).Microseconds())}
 }
 
 func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetRestoreRequest) (*parakvv1.SetRestoreResponse, error) {
@@ -86,8 +97,7 @@ func (s *bulkService) SetRestore(ctx context.Context, request *parakvv1.SetResto
 		}
 	}
 	return &parakvv1.SetRestoreResponse{}, s.runChange(ctx, func(d *driver, done func(*parakvv1.Error)) {
-		d.node.SetRestoreAfter(request.ObservedDirectoryVersion, request.RestoreId, request.Closed, hlc.Timestamp(request.MinClusterTime),
-			func() bool { return ctx.Err() != nil }, done)
+		d.node.SetRestoreAfter(request, func() bool { return ctx.Err() != nil }, done)
 	})
 }
 

@@ -327,8 +327,19 @@ type GetRestoreResponse struct {
 	// The highest AdvanceRestoreRequest.restored_through of restore_id, or of ended_restore_id in an open cluster.
 	// It is zero if the replay has not started or was abandoned.
 	RestoredThrough uint64 `protobuf:"varint,4,opt,name=restored_through,json=restoredThrough,proto3" json:"restored_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// When the last restore ended, or zero. The change feed and the readable history begin there.
+	HistoryStart uint64 `protobuf:"varint,5,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
+	// A reading of this node's clock. Nodes of v0.1.1 set neither it nor the fields below.
+	ClusterTime uint64 `protobuf:"varint,6,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	// The recent corrections of the wall clocks, through cluster_time.
+	ClockStep *ClockStep `protobuf:"bytes,7,opt,name=clock_step,json=clockStep,proto3" json:"clock_step,omitempty"`
+	// The time before history_start that adds no age to the restored rows.
+	RestoreStep *ClockStep `protobuf:"bytes,8,opt,name=restore_step,json=restoreStep,proto3" json:"restore_step,omitempty"`
+	// When the last two changes of the expiry rules were proposed. Zero is unknown.
+	LastRuleChangeTimestamp     uint64 `protobuf:"varint,9,opt,name=last_rule_change_timestamp,json=lastRuleChangeTimestamp,proto3" json:"last_rule_change_timestamp,omitempty"`
+	PreviousRuleChangeTimestamp uint64 `protobuf:"varint,10,opt,name=previous_rule_change_timestamp,json=previousRuleChangeTimestamp,proto3" json:"previous_rule_change_timestamp,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -389,6 +400,101 @@ func (x *GetRestoreResponse) GetRestoredThrough() uint64 {
 	return 0
 }
 
+func (x *GetRestoreResponse) GetHistoryStart() uint64 {
+	if x != nil {
+		return x.HistoryStart
+	}
+	return 0
+}
+
+func (x *GetRestoreResponse) GetClusterTime() uint64 {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return 0
+}
+
+func (x *GetRestoreResponse) GetClockStep() *ClockStep {
+	if x != nil {
+		return x.ClockStep
+	}
+	return nil
+}
+
+func (x *GetRestoreResponse) GetRestoreStep() *ClockStep {
+	if x != nil {
+		return x.RestoreStep
+	}
+	return nil
+}
+
+func (x *GetRestoreResponse) GetLastRuleChangeTimestamp() uint64 {
+	if x != nil {
+		return x.LastRuleChangeTimestamp
+	}
+	return 0
+}
+
+func (x *GetRestoreResponse) GetPreviousRuleChangeTimestamp() uint64 {
+	if x != nil {
+		return x.PreviousRuleChangeTimestamp
+	}
+	return 0
+}
+
+// A duration at or before end_timestamp that does not count as age.
+type ClockStep struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	EndTimestamp         uint64                 `protobuf:"varint,1,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	DurationMicroseconds uint64                 `protobuf:"varint,2,opt,name=duration_microseconds,json=durationMicroseconds,proto3" json:"duration_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ClockStep) Reset() {
+	*x = ClockStep{}
+	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockStep) ProtoMessage() {}
+
+func (x *ClockStep) ProtoReflect() protoreflect.Message {
+	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
+func (*ClockStep) Descriptor() ([]byte, []int) {
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClockStep) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
+func (x *ClockStep) GetDurationMicroseconds() uint64 {
+	if x != nil {
+		return x.DurationMicroseconds
+	}
+	return 0
+}
+
 type SetRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not zero. The call fails while the cluster is closed for another ID.
@@ -403,13 +509,18 @@ type SetRestoreRequest struct {
 	MinClusterTime uint64 `protobuf:"varint,4,opt,name=min_cluster_time,json=minClusterTime,proto3" json:"min_cluster_time,omitempty"`
 	// From GetRestore. Unless it is zero, the call fails with ABORTED if another SetRestore has followed that version.
 	ObservedDirectoryVersion uint64 `protobuf:"varint,5,opt,name=observed_directory_version,json=observedDirectoryVersion,proto3" json:"observed_directory_version,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// To open: each restored row continues with the age that it has at this timestamp. If no
+	// call of the restore has passed one, the ages count from the opening.
+	AgeTimestamp uint64 `protobuf:"varint,6,opt,name=age_timestamp,json=ageTimestamp,proto3" json:"age_timestamp,omitempty"`
+	// To open: the restore is unfinished, so the cluster forgets its restored_through.
+	Abandoned     bool `protobuf:"varint,7,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetRestoreRequest) Reset() {
 	*x = SetRestoreRequest{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +532,7 @@ func (x *SetRestoreRequest) String() string {
 func (*SetRestoreRequest) ProtoMessage() {}
 
 func (x *SetRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[7]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +545,7 @@ func (x *SetRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{7}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetRestoreRequest) GetRestoreId() uint64 {
@@ -472,6 +583,20 @@ func (x *SetRestoreRequest) GetObservedDirectoryVersion() uint64 {
 	return 0
 }
 
+func (x *SetRestoreRequest) GetAgeTimestamp() uint64 {
+	if x != nil {
+		return x.AgeTimestamp
+	}
+	return 0
+}
+
+func (x *SetRestoreRequest) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 type SetRestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -480,7 +605,7 @@ type SetRestoreResponse struct {
 
 func (x *SetRestoreResponse) Reset() {
 	*x = SetRestoreResponse{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +617,7 @@ func (x *SetRestoreResponse) String() string {
 func (*SetRestoreResponse) ProtoMessage() {}
 
 func (x *SetRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[8]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +630,7 @@ func (x *SetRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 type RecordRestorePartsRequest struct {
@@ -524,7 +649,7 @@ type RecordRestorePartsRequest struct {
 
 func (x *RecordRestorePartsRequest) Reset() {
 	*x = RecordRestorePartsRequest{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +661,7 @@ func (x *RecordRestorePartsRequest) String() string {
 func (*RecordRestorePartsRequest) ProtoMessage() {}
 
 func (x *RecordRestorePartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[9]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +674,7 @@ func (x *RecordRestorePartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestorePartsRequest.ProtoReflect.Descriptor instead.
 func (*RecordRestorePartsRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{9}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordRestorePartsRequest) GetRestoreId() uint64 {
@@ -590,7 +715,7 @@ type RecordRestorePartsResponse struct {
 
 func (x *RecordRestorePartsResponse) Reset() {
 	*x = RecordRestorePartsResponse{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +727,7 @@ func (x *RecordRestorePartsResponse) String() string {
 func (*RecordRestorePartsResponse) ProtoMessage() {}
 
 func (x *RecordRestorePartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[10]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +740,7 @@ func (x *RecordRestorePartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestorePartsResponse.ProtoReflect.Descriptor instead.
 func (*RecordRestorePartsResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{10}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordRestorePartsResponse) GetFinishedPartMask() uint64 {
@@ -635,13 +760,15 @@ type AdvanceRestoreRequest struct {
 	RestoredThrough uint64 `protobuf:"varint,3,opt,name=restored_through,json=restoredThrough,proto3" json:"restored_through,omitempty"`
 	// The cluster time advances above this timestamp.
 	MinClusterTime uint64 `protobuf:"varint,4,opt,name=min_cluster_time,json=minClusterTime,proto3" json:"min_cluster_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in SetRestoreRequest.
+	AgeTimestamp  uint64 `protobuf:"varint,5,opt,name=age_timestamp,json=ageTimestamp,proto3" json:"age_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdvanceRestoreRequest) Reset() {
 	*x = AdvanceRestoreRequest{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[11]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +780,7 @@ func (x *AdvanceRestoreRequest) String() string {
 func (*AdvanceRestoreRequest) ProtoMessage() {}
 
 func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[11]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +793,7 @@ func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{11}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdvanceRestoreRequest) GetRestoreId() uint64 {
@@ -697,6 +824,13 @@ func (x *AdvanceRestoreRequest) GetMinClusterTime() uint64 {
 	return 0
 }
 
+func (x *AdvanceRestoreRequest) GetAgeTimestamp() uint64 {
+	if x != nil {
+		return x.AgeTimestamp
+	}
+	return 0
+}
+
 type AdvanceRestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -705,7 +839,7 @@ type AdvanceRestoreResponse struct {
 
 func (x *AdvanceRestoreResponse) Reset() {
 	*x = AdvanceRestoreResponse{}
-	mi := &file_parakv_v1_bulk_proto_msgTypes[12]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +851,7 @@ func (x *AdvanceRestoreResponse) String() string {
 func (*AdvanceRestoreResponse) ProtoMessage() {}
 
 func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_parakv_v1_bulk_proto_msgTypes[12]
+	mi := &file_parakv_v1_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +864,7 @@ func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{12}
+	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 var File_parakv_v1_bulk_proto protoreflect.FileDescriptor
@@ -754,13 +888,24 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\xb5\x01\n" +
+	"\x11GetRestoreRequest\"\xed\x03\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
 	"\x10ended_restore_id\x18\x02 \x01(\x06R\x0eendedRestoreId\x12+\n" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12)\n" +
-	"\x10restored_through\x18\x04 \x01(\x04R\x0frestoredThrough\"\xd1\x01\n" +
+	"\x10restored_through\x18\x04 \x01(\x04R\x0frestoredThrough\x12#\n" +
+	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12!\n" +
+	"\fcluster_time\x18\x06 \x01(\x04R\vclusterTime\x123\n" +
+	"\n" +
+	"clock_step\x18\a \x01(\v2\x14.parakv.v1.ClockStepR\tclockStep\x127\n" +
+	"\frestore_step\x18\b \x01(\v2\x14.parakv.v1.ClockStepR\vrestoreStep\x12;\n" +
+	"\x1alast_rule_change_timestamp\x18\t \x01(\x04R\x17lastRuleChangeTimestamp\x12C\n" +
+	"\x1eprevious_rule_change_timestamp\x18\n" +
+	" \x01(\x04R\x1bpreviousRuleChangeTimestamp\"e\n" +
+	"\tClockStep\x12#\n" +
+	"\rend_timestamp\x18\x01 \x01(\x04R\fendTimestamp\x123\n" +
+	"\x15duration_microseconds\x18\x02 \x01(\x04R\x14durationMicroseconds\"\x94\x02\n" +
 	"\x11SetRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x16\n" +
@@ -768,7 +913,9 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12(\n" +
 	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\x12<\n" +
-	"\x1aobserved_directory_version\x18\x05 \x01(\x04R\x18observedDirectoryVersion\"\x14\n" +
+	"\x1aobserved_directory_version\x18\x05 \x01(\x04R\x18observedDirectoryVersion\x12#\n" +
+	"\rage_timestamp\x18\x06 \x01(\x04R\fageTimestamp\x12\x1c\n" +
+	"\tabandoned\x18\a \x01(\bR\tabandoned\"\x14\n" +
 	"\x12SetRestoreResponse\"\xb0\x01\n" +
 	"\x19RecordRestorePartsRequest\x12\x1d\n" +
 	"\n" +
@@ -778,13 +925,14 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x12finished_part_mask\x18\x03 \x01(\x06R\x10finishedPartMask\x12'\n" +
 	"\x0funtil_timestamp\x18\x04 \x01(\x06R\x0euntilTimestamp\"J\n" +
 	"\x1aRecordRestorePartsResponse\x12,\n" +
-	"\x12finished_part_mask\x18\x01 \x01(\x06R\x10finishedPartMask\"\xbb\x01\n" +
+	"\x12finished_part_mask\x18\x01 \x01(\x06R\x10finishedPartMask\"\xe0\x01\n" +
 	"\x15AdvanceRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12.\n" +
 	"\x13snapshot_restore_id\x18\x02 \x01(\x06R\x11snapshotRestoreId\x12)\n" +
 	"\x10restored_through\x18\x03 \x01(\x04R\x0frestoredThrough\x12(\n" +
-	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\"\x18\n" +
+	"\x10min_cluster_time\x18\x04 \x01(\x04R\x0eminClusterTime\x12#\n" +
+	"\rage_timestamp\x18\x05 \x01(\x04R\fageTimestamp\"\x18\n" +
 	"\x16AdvanceRestoreResponse2\xef\x03\n" +
 	"\x04Bulk\x12I\n" +
 	"\n" +
@@ -809,7 +957,7 @@ func file_parakv_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_parakv_v1_bulk_proto_rawDescData
 }
 
-var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_parakv_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_parakv_v1_bulk_proto_goTypes = []any{
 	(*ListRangesRequest)(nil),          // 0: parakv.v1.ListRangesRequest
 	(*RangeStart)(nil),                 // 1: parakv.v1.RangeStart
@@ -818,32 +966,35 @@ var file_parakv_v1_bulk_proto_goTypes = []any{
 	(*HoldHistoryResponse)(nil),        // 4: parakv.v1.HoldHistoryResponse
 	(*GetRestoreRequest)(nil),          // 5: parakv.v1.GetRestoreRequest
 	(*GetRestoreResponse)(nil),         // 6: parakv.v1.GetRestoreResponse
-	(*SetRestoreRequest)(nil),          // 7: parakv.v1.SetRestoreRequest
-	(*SetRestoreResponse)(nil),         // 8: parakv.v1.SetRestoreResponse
-	(*RecordRestorePartsRequest)(nil),  // 9: parakv.v1.RecordRestorePartsRequest
-	(*RecordRestorePartsResponse)(nil), // 10: parakv.v1.RecordRestorePartsResponse
-	(*AdvanceRestoreRequest)(nil),      // 11: parakv.v1.AdvanceRestoreRequest
-	(*AdvanceRestoreResponse)(nil),     // 12: parakv.v1.AdvanceRestoreResponse
+	(*ClockStep)(nil),                  // 7: parakv.v1.ClockStep
+	(*SetRestoreRequest)(nil),          // 8: parakv.v1.SetRestoreRequest
+	(*SetRestoreResponse)(nil),         // 9: parakv.v1.SetRestoreResponse
+	(*RecordRestorePartsRequest)(nil),  // 10: parakv.v1.RecordRestorePartsRequest
+	(*RecordRestorePartsResponse)(nil), // 11: parakv.v1.RecordRestorePartsResponse
+	(*AdvanceRestoreRequest)(nil),      // 12: parakv.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),     // 13: parakv.v1.AdvanceRestoreResponse
 }
 var file_parakv_v1_bulk_proto_depIdxs = []int32{
 	1,  // 0: parakv.v1.ListRangesResponse.ranges:type_name -> parakv.v1.RangeStart
-	0,  // 1: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
-	3,  // 2: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
-	5,  // 3: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
-	7,  // 4: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
-	9,  // 5: parakv.v1.Bulk.RecordRestoreParts:input_type -> parakv.v1.RecordRestorePartsRequest
-	11, // 6: parakv.v1.Bulk.AdvanceRestore:input_type -> parakv.v1.AdvanceRestoreRequest
-	2,  // 7: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
-	4,  // 8: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
-	6,  // 9: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
-	8,  // 10: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
-	10, // 11: parakv.v1.Bulk.RecordRestoreParts:output_type -> parakv.v1.RecordRestorePartsResponse
-	12, // 12: parakv.v1.Bulk.AdvanceRestore:output_type -> parakv.v1.AdvanceRestoreResponse
-	7,  // [7:13] is the sub-list for method output_type
-	1,  // [1:7] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	7,  // 1: parakv.v1.GetRestoreResponse.clock_step:type_name -> parakv.v1.ClockStep
+	7,  // 2: parakv.v1.GetRestoreResponse.restore_step:type_name -> parakv.v1.ClockStep
+	0,  // 3: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
+	3,  // 4: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
+	5,  // 5: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
+	8,  // 6: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
+	10, // 7: parakv.v1.Bulk.RecordRestoreParts:input_type -> parakv.v1.RecordRestorePartsRequest
+	12, // 8: parakv.v1.Bulk.AdvanceRestore:input_type -> parakv.v1.AdvanceRestoreRequest
+	2,  // 9: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
+	4,  // 10: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
+	6,  // 11: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
+	9,  // 12: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
+	11, // 13: parakv.v1.Bulk.RecordRestoreParts:output_type -> parakv.v1.RecordRestorePartsResponse
+	13, // 14: parakv.v1.Bulk.AdvanceRestore:output_type -> parakv.v1.AdvanceRestoreResponse
+	9,  // [9:15] is the sub-list for method output_type
+	3,  // [3:9] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_bulk_proto_init() }
@@ -857,7 +1008,7 @@ func file_parakv_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_parakv_v1_bulk_proto_rawDesc), len(file_parakv_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,7 +41,8 @@ type BulkClient interface {
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
 	// GetRestore returns the restore for which this node refuses other clients.
 	GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*GetRestoreResponse, error)
-	// SetRestore closes an empty cluster for a restore, or opens it again.
+	// SetRestore closes an empty cluster for a restore, or opens it again. The opening counts as a change of
+	// the settings and of the expiry rules, so it supersedes the restore's delayed changes of those.
 	SetRestore(ctx context.Context, in *SetRestoreRequest, opts ...grpc.CallOption) (*SetRestoreResponse, error)
 	// RecordRestoreParts keeps the progress of a restore that several processes share.
 	RecordRestoreParts(ctx context.Context, in *RecordRestorePartsRequest, opts ...grpc.CallOption) (*RecordRestorePartsResponse, error)
@@ -131,7 +132,8 @@ type BulkServer interface {
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
 	// GetRestore returns the restore for which this node refuses other clients.
 	GetRestore(context.Context, *GetRestoreRequest) (*GetRestoreResponse, error)
-	// SetRestore closes an empty cluster for a restore, or opens it again.
+	// SetRestore closes an empty cluster for a restore, or opens it again. The opening counts as a change of
+	// the settings and of the expiry rules, so it supersedes the restore's delayed changes of those.
 	SetRestore(context.Context, *SetRestoreRequest) (*SetRestoreResponse, error)
 	// RecordRestoreParts keeps the progress of a restore that several processes share.
 	RecordRestoreParts(context.Context, *RecordRestorePartsRequest) (*RecordRestorePartsResponse, error)

@@ -81,8 +81,10 @@ type ExpiryRules struct {
 	// Sorted by prefix.
 	Rules            []*ExpiryRule `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
 	DirectoryVersion uint64        `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller may not read all keys, so the rules for the others are omitted.
+	IsFiltered    bool `protobuf:"varint,3,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExpiryRules) Reset() {
@@ -127,6 +129,13 @@ func (x *ExpiryRules) GetDirectoryVersion() uint64 {
 		return x.DirectoryVersion
 	}
 	return 0
+}
+
+func (x *ExpiryRules) GetIsFiltered() bool {
+	if x != nil {
+		return x.IsFiltered
+	}
+	return false
 }
 
 type ListExpiryRulesRequest struct {
@@ -416,10 +425,12 @@ const file_parakv_v1_expiry_proto_rawDesc = "" +
 	"\n" +
 	"ExpiryRule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12)\n" +
-	"\x10age_microseconds\x18\x02 \x01(\x04R\x0fageMicroseconds\"g\n" +
+	"\x10age_microseconds\x18\x02 \x01(\x04R\x0fageMicroseconds\"\x88\x01\n" +
 	"\vExpiryRules\x12+\n" +
 	"\x05rules\x18\x01 \x03(\v2\x15.parakv.v1.ExpiryRuleR\x05rules\x12+\n" +
-	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\"\x18\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
+	"\vis_filtered\x18\x03 \x01(\bR\n" +
+	"isFiltered\"\x18\n" +
 	"\x16ListExpiryRulesRequest\"\x7f\n" +
 	"\x14SetExpiryRuleRequest\x12)\n" +
 	"\x04rule\x18\x01 \x01(\v2\x15.parakv.v1.ExpiryRuleR\x04rule\x12<\n" +

@@ -170,6 +170,7 @@ func (d *Directory) SetRestore(restoreID uint64, isClosed bool, now hlc.Timestam
 		return nil, newEndedRestoreError(restoreID)
 	case d.Maintenance.RestoreID == 0:
 		next.Maintenance.RestoreID, next.Maintenance.RestoreParts, next.Maintenance.RestoredThrough = restoreID, RestoreParts{}, 0
+		next.putValue(restoredAgeTimeSubject, 0)
 	}
 	return next, nil
 }

@@ -149,7 +149,7 @@ func (d *Deleter) renewSweeps(groups []kv.GroupID, now hlc.Timestamp, step hlc.S
 			if s == nil {
 				s = d.addSweep(sweepID{rule, group})
 			}
-			s.pass.request.Before = rule.GetCutoff(now, step)
+			s.pass.request.Before = d.loop.Directory.GetExpiryCutoff(rule, now, step)
 			if d.loop.Now >= s.nextPassAt && !s.pass.hasUnvisitedKeys() {
 				s.startPass()
 			}

@@ -50,6 +50,7 @@ func (c *Caller) redactResponse(response any) any {
 		return response
 	case *parakvv1.ExpiryRules:
 		response = proto.CloneOf(response)
+		response.IsFiltered = true
 		response.Rules = slices.DeleteFunc(response.Rules, func(rule *parakvv1.ExpiryRule) bool { return !grant.readable.Overlaps(kv.MakePrefixSpan(rule.Prefix)) })
 		return response
 	case *parakvv1.ListRangesResponse:

@@ -43,7 +43,7 @@ func TestClosingOfACancelledRestoreIsRevertedAndRepeatable(t *testing.T) {
 	s := startScript(t)
 	for _, isCancelled := range []bool{true, false} {
 		awaitCallback(s, func(done func(*parakvv1.Error)) {
-			s.coordinator.GetNode().SetRestoreAfter(0, restoreID, true, 0, func() bool { return isCancelled }, done)
+			s.coordinator.GetNode().SetRestoreAfter(&parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: true}, func() bool { return isCancelled }, done)
 		})
 		s.runFor(reopeningDelay)
 		requireEqual(s, "is_open", s.submitGet(alice).awaitResponse().GetError() == nil, isCancelled)
@@ -69,7 +69,7 @@ func TestConfirmationThatLosesToAnotherClosingIsRepeated(t *testing.T) {
 		s.coordinator.GetNode().SetRestore(restoreID, true, 0, done)
 		confirmations.awaitMessage()
 		s.requireSuccess(awaitCallback(s, s.rival.GetNode().RefreshDirectory))
-		s.rival.GetNode().SetRestoreAfter(0, restoreID, true, 0, func() bool { return true }, func(*parakvv1.Error) {})
+		s.rival.GetNode().SetRestoreAfter(&parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: true}, func() bool { return true }, func(*parakvv1.Error) {})
 		s.waitUntil("the other closing is committed", func() bool { return s.cluster.GetLatestDirectory().Version == version })
 		confirmations.releaseMessages()
 	})

@@ -1,0 +1,78 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+)
+
+// The commands of these subjects hold a timestamp instead of a version. Every release preserves
+// the commands of subjects that it does not know, so they need no cluster version.
+const (
+	restoredAgeTimeSubject = ExpirySubject + 8 + iota
+	lastRuleChangeSubject
+	previousRuleChangeSubject
+)
+
+func (d *Directory) putValue(subject kv.NodeID, value hlc.Timestamp) {
+	d.putCommand(subject)
+	d.Commands[len(d.Commands)-1].Version = uint64(value)
+}
+
+// getValue returns zero if subject has no value.
+func (d *Directory) getValue(subject kv.NodeID) hlc.Timestamp {
+	return hlc.Timestamp(d.getCommandVersion(subject))
+}
+
+// GetRestoredAgeTime returns the timestamp at which the restored rows stop aging until the cluster opens, or zero if that is unknown.
+func (d *Directory) GetRestoredAgeTime() hlc.Timestamp { return d.getValue(restoredAgeTimeSubject) }
+
+// SetRestoredAgeTime changes an unpublished successor. A zero ageTime keeps the present value.
+func (d *Directory) SetRestoredAgeTime(ageTime hlc.Timestamp) {
+	if ageTime != 0 {
+		d.putValue(restoredAgeTimeSubject, ageTime)
+	}
+}
+
+// GetRestoreStep returns the time before the end of the last restore that adds no age to the restored rows.
+// Without a GetRestoredAgeTime that is all time, so their ages count from the end of the restore.
+func (d *Directory) GetRestoreStep() hlc.Step {
+	end := d.Maintenance.HistoryStart
+	return hlc.Step{End: end, Duration: max(end.Sub(d.GetRestoredAgeTime()), 0)}
+}
+
+// GetExpiryCutoff is ExpiryRule.GetCutoff without the time of GetRestoreStep. Only restored rows are below its End.
+func (d *Directory) GetExpiryCutoff(rule ExpiryRule, now hlc.Timestamp, step hlc.Step) hlc.Timestamp {
+	cutoff, restoreStep := rule.GetCutoff(now, step), d.GetRestoreStep()
+	if cutoff >= restoreStep.End {
+		return cutoff
+	}
+	return subtractRetention(cutoff, restoreStep.Duration)
+}
+
+// GetRuleChangeTimes returns when the last two changes of ExpiryRules were proposed. Zero is unknown,
+// as after a command through a node of v0.1.1, whose entry then follows these values.
+func (d *Directory) GetRuleChangeTimes() (last, previous hlc.Timestamp) {
+	findIndex := func(subject kv.NodeID) int {
+		return slices.IndexFunc(d.Commands, func(command Command) bool { return command.Subject == subject })
+	}
+	if findIndex(lastRuleChangeSubject) < findIndex(ExpirySubject) {
+		return 0, 0
+	}
+	return d.getValue(lastRuleChangeSubject), d.getValue(previousRuleChangeSubject)
+}
+
+// RecordExpiryCommand is RecordCommand for ExpirySubject in an unpublished successor of predecessor. It maintains GetRuleChangeTimes.
+func (d *Directory) RecordExpiryCommand(predecessor *Directory, observedVersion uint64, now hlc.Timestamp) error {
+	if err := d.RecordCommand(ExpirySubject, observedVersion); err != nil {
+		return err
+	}
+	last, previous := predecessor.GetRuleChangeTimes()
+	if last == 0 || !slices.Equal(d.ExpiryRules, predecessor.ExpiryRules) {
+		last, previous = max(now, last), last
+	}
+	d.putValue(previousRuleChangeSubject, previous)
+	d.putValue(lastRuleChangeSubject, last)
+	return nil
+}
