@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "The backup has completed no snapshot for two days."
 
+      - alert: ParakvSnapshotFailing
+        expr: parakv_backup_snapshot_failing{job="parakv-backup"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Each attempt of a snapshot or of the pruning fails, and the cluster retains history for the snapshot."
+
       - alert: ParakvStandbyLagging
         expr: parakv_standby_lag_seconds{job="parakv-standby"} > 60
         for: 5m

@@ -58,7 +58,15 @@ func requireFlagFor(command *cobra.Command, name string, isSet bool, dependentNa
 func (f *continuousFlags) runContinuousBackup(command *cobra.Command, flags *bulkFlags, store objectstore.Store) error {
 	recoveryPointAge := continuous.NewAgeGauge("parakv_backup_recovery_point_age_seconds", "Age of the latest restorable timestamp.")
 	snapshotAge := continuous.NewAgeGauge("parakv_backup_snapshot_age_seconds", "Age of the latest complete snapshot.")
-	stopServing, err := serveMetrics(command, *f.metricsAddress, recoveryPointAge, snapshotAge)
+	snapshotFailing := prometheus.NewGauge(prometheus.GaugeOpts{Name: "parakv_backup_snapshot_failing", Help: "1 if the last attempt of a snapshot or of the pruning has failed."})
+	f.options.OnSnapshotAttempt = func(hasFailed bool) {
+		if hasFailed {
+			snapshotFailing.Set(1)
+		} else {
+			snapshotFailing.Set(0)
+		}
+	}
+	stopServing, err := serveMetrics(command, *f.metricsAddress, recoveryPointAge, snapshotAge, snapshotFailing)
 	if err != nil {
 		return err
 	}

@@ -22,9 +22,10 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore LOCATION",
 		Short: "Load a backup into a new, empty cluster of any size",
-		Long: `Verify a backup, write it into a new and empty cluster, and compare the result
-with the backup. The cluster refuses other clients until that has succeeded, and then
-has the backup's settings. After an interruption, the same command continues.
+		Long: `Verify a backup, write it into a new and empty cluster, and compare the rows of its
+snapshot with the cluster. The cluster refuses other clients until the restore has
+succeeded, and then has the backup's settings and expiry rules.
+After an interruption, the same command continues.
 LOCATION is a directory or s3://BUCKET/PREFIX. With --part, several processes share
 the work, and the last one opens the cluster.
 A continuous backup is restored as of --until, or else as of its recovery point. With
@@ -98,6 +99,8 @@ func restoreSnapshot(command *cobra.Command, flags *bulkFlags, store objectstore
 		return err
 	case len(result.UnfinishedParts) > 0:
 		printUnfinishedParts(command, flags, result, part, result.BackupID, result.UnfinishedParts)
+	case result.WasOpen:
+		printSummary(command, flags.dataFlags, result, "Restored %s. The cluster already equalled it, so nothing was written.", formatManifest(result.Manifest))
 	case part.Count > 1:
 		printSummary(command, flags.dataFlags, result, "Restored part %d of %s. The cluster is open.", part.Number, formatManifest(result.Manifest))
 	default:

@@ -68,7 +68,11 @@ func (f *replayFlags) restoreContinuousBackup(command *cobra.Command, flags *bul
 }
 
 func printOpenedCluster(command *cobra.Command, flags *bulkFlags, result continuous.RestoreResult) {
-	printSummary(command, flags.dataFlags, result, "Restored backup %v through %s. The cluster is open.", result.BackupID, continuous.FormatTimestamp(result.RestoredThrough))
+	format := "Restored backup %v through %s. The cluster is open, and its change feed begins at history_start=%d."
+	if result.WasOpen {
+		format = "Nothing was replayed: an earlier command restored backup %v through %s. The cluster is open, and its change feed begins at history_start=%d."
+	}
+	printSummary(command, flags.dataFlags, result, format, result.BackupID, continuous.FormatTimestamp(result.RestoredThrough), result.HistoryStart)
 }
 
 // describeOrigin returns what `promote` needs to open the location again, from any working directory.
@@ -112,6 +116,9 @@ default to those of the last 'parakv restore --follow', which need not be runnin
 			options.OpenStore = func(origin continuous.Origin) (objectstore.Store, error) {
 				if len(arguments) > 0 {
 					return location.openStore(arguments[0], flags.timeout)
+				}
+				if origin.Location == "" {
+					return nil, nil
 				}
 				merged := locationFlags{cmp.Or(location.endpoint, origin.S3Endpoint), cmp.Or(location.region, origin.S3Region), cmp.Or(location.credentialsFile, origin.S3CredentialsFile)}
 				return merged.openStore(origin.Location, flags.timeout)

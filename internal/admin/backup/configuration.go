@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
+	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 )
 
-// Configuration is what a backup keeps besides rows, as of the start of its first command.
+// Configuration is what a backup keeps besides rows. It has only expiry rules that are known to have held at its timestamp.
 type Configuration struct {
 	Settings    *parakvv1.ClusterSettings `json:"settings"`
 	ExpiryRules []ExpiryRule              `json:"expiry_rules,omitempty"`
@@ -24,55 +27,78 @@ type ExpiryRule struct {
 	AgeMicroseconds int64  `json:"age_microseconds"`
 }
 
-// ReadConfiguration needs the system group's majority.
-func ReadConfiguration(ctx context.Context, cluster *bulk.Cluster) (*Configuration, error) {
-	settings, err := cluster.NewPlacement().GetClusterSettings(ctx)
-	if err != nil {
-		return nil, err
-	}
-	rules, err := cluster.DB.ListExpiryRules(ctx)
-	if err != nil {
-		return nil, err
-	}
-	configuration := &Configuration{Settings: settings}
-	for _, rule := range rules {
-		configuration.ExpiryRules = append(configuration.ExpiryRules, ExpiryRule{Prefix: rule.Prefix, AgeMicroseconds: rule.Age.Microseconds()})
-	}
-	return configuration, nil
+func (r ExpiryRule) getAge() time.Duration {
+	return time.Duration(r.AgeMicroseconds) * time.Microsecond
 }
 
-// ApplyTo may be repeated. A restore calls it after the last row, so that the rows do not enter the change feed.
-func (c *Configuration) ApplyTo(ctx context.Context, cluster *bulk.Cluster) error {
+// IsEqual reports whether both have the same settings and rules.
+func (c *Configuration) IsEqual(other *Configuration) bool {
+	return proto.Equal(c.Settings, other.Settings) && reflect.DeepEqual(c.ExpiryRules, other.ExpiryRules)
+}
+
+// DescribeRules lists the expiry rules for an operator.
+func (c *Configuration) DescribeRules() string {
+	if len(c.ExpiryRules) == 0 {
+		return "none"
+	}
+	var texts []string
+	for _, rule := range c.ExpiryRules {
+		texts = append(texts, fmt.Sprintf("%q after %v", rule.Prefix, rule.getAge()))
+	}
+	return strings.Join(texts, ", ")
+}
+
+// getMaxRetention returns how long the nodes remember a clock step.
+func (c *Configuration) getMaxRetention() time.Duration {
+	s := c.Settings
+	retention := time.Duration(max(s.GetHistoryRetentionMicroseconds(), s.GetOutcomeRetentionMicroseconds(), s.GetChangeRetentionMicroseconds())) * time.Microsecond
+	for _, rule := range c.ExpiryRules {
+		retention = max(retention, rule.getAge())
+	}
+	return retention
+}
+
+// intersectRules returns the rules that delete no more than either list: those of both, with the larger age.
+func intersectRules(left, right []ExpiryRule) (common []ExpiryRule) {
+	for _, rule := range left {
+		if index := slices.IndexFunc(right, func(other ExpiryRule) bool { return bytes.Equal(other.Prefix, rule.Prefix) }); index >= 0 {
+			common = append(common, ExpiryRule{Prefix: rule.Prefix, AgeMicroseconds: max(rule.AgeMicroseconds, right[index].AgeMicroseconds)})
+		}
+	}
+	return common
+}
+
+// ApplyTo is bulk.Cluster.ReplaceConfiguration, and may be repeated. A restore
+// calls it after the last row, so that the rows do not enter the change feed.
+func (c *Configuration) ApplyTo(ctx context.Context, cluster *bulk.Cluster, restoreID ID, checkPrecondition func(context.Context) error) error {
 	if c == nil {
 		return nil
 	}
-	if _, err := cluster.NewPlacement().SetClusterSettings(ctx, c.Settings); err != nil {
-		return fmt.Errorf("restore the settings: %w", err)
-	}
-	if err := c.removeOtherRules(ctx, cluster); err != nil {
-		return err
-	}
+	expected := bulk.Configuration{Settings: c.Settings}
 	for _, rule := range c.ExpiryRules {
-		if err := cluster.DB.SetExpiryRule(ctx, client.ExpiryRule{Prefix: rule.Prefix, Age: time.Duration(rule.AgeMicroseconds) * time.Microsecond}); err != nil {
-			return fmt.Errorf("restore the expiry rule with prefix=%q: %w", rule.Prefix, err)
-		}
+		expected.Rules = append(expected.Rules, &parakvv1.ExpiryRule{Prefix: rule.Prefix, AgeMicroseconds: uint64(rule.AgeMicroseconds)})
+	}
+	if err := cluster.ReplaceConfiguration(ctx, uint64(restoreID), expected, checkPrecondition); err != nil {
+		return fmt.Errorf("restore the settings and expiry rules: %w", err)
 	}
 	return nil
 }
 
-// removeOtherRules removes the rules that the source cluster lacked, which would delete restored rows.
-func (c *Configuration) removeOtherRules(ctx context.Context, cluster *bulk.Cluster) error {
-	rules, err := cluster.DB.ListExpiryRules(ctx)
-	if err != nil {
-		return fmt.Errorf("list the expiry rules: %w", err)
+// compareWithCluster fails unless ApplyTo would change nothing.
+func (c *Configuration) compareWithCluster(ctx context.Context, cluster *bulk.Cluster) error {
+	if c == nil {
+		return nil
 	}
-	for _, rule := range rules {
-		if slices.ContainsFunc(c.ExpiryRules, func(kept ExpiryRule) bool { return bytes.Equal(kept.Prefix, rule.Prefix) }) {
-			continue
-		}
-		if err := cluster.DB.RemoveExpiryRule(ctx, rule.Prefix); err != nil {
-			return fmt.Errorf("remove the expiry rule with prefix=%q: %w", rule.Prefix, err)
-		}
+	actual, err := ReadConfiguration(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	// The backup of an earlier release lacks some settings.
+	expected := Configuration{Settings: proto.CloneOf(actual.Settings), ExpiryRules: c.ExpiryRules}
+	proto.Merge(expected.Settings, c.Settings)
+	if !expected.IsEqual(actual) {
+		return fmt.Errorf("the cluster is open with the rows of the backup, but with other settings or expiry rules, as after `parakv restore --abandon`; "+
+			"restore into a new cluster, or set them yourself: settings={%v} expiry_rules=[%s]", c.Settings, c.DescribeRules())
 	}
 	return nil
 }

@@ -41,6 +41,9 @@ type CreateOptions struct {
 	FileBytes int64
 	// LeaseTimeout is how long a command waits for a sign of life from the previous writer of its part.
 	LeaseTimeout time.Duration
+	// Configuration and ClockSteps are those at Timestamp. The default is to read both from the cluster.
+	Configuration *Configuration
+	ClockSteps    *ClockSteps
 }
 
 // CreateResult describes a backup after one command has done its share.
@@ -73,11 +76,16 @@ func Create(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store,
 	if err != nil {
 		return CreateResult{}, err
 	}
-	err = c.writeParts(ctx)
+	if c.manifest.BackupID == c.newBackupID && c.ClockSteps != nil {
+		err = WriteClockSteps(ctx, store, StoredClockSteps{WriterID: c.newBackupID, Steps: c.ClockSteps}, objectstore.Absent)
+	}
+	if err == nil {
+		err = c.writeParts(ctx)
+	}
 	switch {
 	case errors.Is(err, client.ErrHistoryExpired):
 		err = fmt.Errorf("the snapshot of this incomplete backup is no longer readable; start again in an empty location: %w", err)
-	case err != nil && !errors.Is(err, objectstore.ErrLeaseHeld) && !errors.Is(err, objectstore.ErrLeaseLost):
+	case err != nil && !errors.Is(err, errDamaged) && !errors.Is(err, objectstore.ErrLeaseHeld) && !errors.Is(err, objectstore.ErrLeaseLost):
 		err = fmt.Errorf("%w; the backup is incomplete, and the same command continues it within --resume-window=%v", err, c.ResumeWindow)
 	}
 	return CreateResult{Manifest: c.manifest.Manifest, IsResumed: c.manifest.BackupID != c.newBackupID, UnfinishedParts: c.manifest.listUnfinishedParts()}, err
@@ -87,7 +95,7 @@ func Create(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store,
 func (c *creation) openManifest(ctx context.Context, manifest *storedManifest) (isChanged bool, err error) {
 	switch {
 	case manifest.BackupID == 0:
-		manifest.Identity, err = c.startBackup(ctx)
+		err = c.startBackup(ctx, manifest)
 		if err != nil {
 			return false, err
 		}
@@ -99,6 +107,9 @@ func (c *creation) openManifest(ctx context.Context, manifest *storedManifest) (
 		return false, fmt.Errorf("the location holds an incomplete backup with snapshot_timestamp=%d, but --at=%d", manifest.SnapshotTimestamp, c.Timestamp)
 	case manifest.FormatVersion != formatVersion:
 		// The files of an earlier version count as damaged, and their spans are read again.
+		if _, err := c.readConfiguration(ctx, manifest, manifest.SnapshotTimestamp); err != nil {
+			return false, err
+		}
 	case c.Part.Count != 0 && c.Part.Count != len(manifest.Parts):
 		return false, fmt.Errorf("the location holds an incomplete backup with part_count=%d, but --part=%d/%d", len(manifest.Parts), c.Part.Number, c.Part.Count)
 	default:
@@ -110,34 +121,46 @@ func (c *creation) openManifest(ctx context.Context, manifest *storedManifest) (
 			manifest.Boundaries = append(manifest.Boundaries, span.Start)
 		}
 	}
-	manifest.Configuration, err = ReadConfiguration(ctx, c.cluster)
-	if err != nil && ctx.Err() == nil {
-		// The rows of a cluster that is failing matter more.
-		c.cluster.ReportWarning(fmt.Errorf("the backup will lack the cluster's settings: %w", err))
-	}
 	return true, ctx.Err()
 }
 
-func (c *creation) startBackup(ctx context.Context) (Identity, error) {
+// readConfiguration sets that of manifest, and returns the result of ChooseTimestamp.
+func (c *creation) readConfiguration(ctx context.Context, manifest *storedManifest, requested client.Timestamp) (timestamp client.Timestamp, err error) {
+	if c.Configuration != nil {
+		manifest.Configuration = c.Configuration
+		return ChooseTimestamp(ctx, c.cluster, requested)
+	}
+	timestamp, manifest.Configuration, c.ClockSteps, err = ReadConfigurationAt(ctx, c.cluster, requested)
+	if timestamp == 0 || !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+		return timestamp, err
+	}
+	// The rows of a cluster that is failing matter more.
+	c.cluster.ReportWarning(fmt.Errorf("the backup will lack the cluster's settings: %w", err))
+	return timestamp, nil
+}
+
+// startBackup sets the identity and the configuration of a new manifest.
+func (c *creation) startBackup(ctx context.Context, manifest *storedManifest) error {
 	names, err := c.store.ListObjects(ctx)
 	if err != nil {
-		return Identity{}, err
+		return err
 	}
 	if slices.Contains(names, manifestName) {
 		// Another process has just started the backup.
-		return Identity{}, objectstore.ErrConflict
+		return objectstore.ErrConflict
 	}
 	for _, name := range names {
 		if !strings.HasPrefix(name, manifestName) || !strings.HasSuffix(name, objectstore.TemporarySuffix) {
-			return Identity{}, fmt.Errorf("the location is not empty: it has file=%q and no %s", name, manifestName)
+			return fmt.Errorf("the location is not empty: it has file=%q and no %s", name, manifestName)
 		}
 	}
 	c.newBackupID, err = GenerateID(ctx, c.cluster)
 	if err != nil {
-		return Identity{}, err
+		return err
 	}
-	timestamp, err := ChooseTimestamp(ctx, c.cluster, c.Timestamp)
-	return Identity{BackupID: c.newBackupID, ClusterID: ID(c.cluster.ID), SnapshotTimestamp: timestamp}, err
+	timestamp, err := c.readConfiguration(ctx, manifest, c.Timestamp)
+	manifest.Identity = Identity{BackupID: c.newBackupID, ClusterID: ID(c.cluster.ID), SnapshotTimestamp: timestamp}
+	return err
 }
 
 // GenerateID returns a random ID for a backup of cluster. Its low bits are the node bits of a

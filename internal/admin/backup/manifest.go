@@ -87,7 +87,7 @@ func readManifest(ctx context.Context, store objectstore.Store) (storedManifest,
 	}
 	manifest, err := decodeManifest(text)
 	if err != nil {
-		return storedManifest{}, version, fmt.Errorf("file=%s: %w", manifestName, err)
+		return storedManifest{}, version, damageError{fmt.Errorf("file=%s: %w", manifestName, err)}
 	}
 	return manifest, version, nil
 }

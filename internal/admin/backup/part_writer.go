@@ -140,6 +140,7 @@ func (w *partWriter) storeFile(ctx context.Context, file dataFile, content []byt
 }
 
 // checkFilesExist notices a file that was deleted during a long backup, while the snapshot can still replace it.
+// It also notices a copy of an incomplete backup that lacks files of its complete parts.
 func (w *partWriter) checkFilesExist(ctx context.Context) error {
 	names, err := w.store.ListObjects(ctx)
 	if err != nil {
@@ -149,6 +150,11 @@ func (w *partWriter) checkFilesExist(ctx context.Context) error {
 	for _, file := range w.files {
 		if _, exists := slices.BinarySearch(names, getDataFileName(file.number)); !exists {
 			return fmt.Errorf("file=%s was deleted during the backup", getDataFileName(file.number))
+		}
+	}
+	for number := range w.manifest.iterateFileNumbers() {
+		if _, exists := slices.BinarySearch(names, getDataFileName(number)); !exists {
+			return fmt.Errorf("%w: file=%s of a finished part is missing; start again in an empty location", errDamaged, getDataFileName(number))
 		}
 	}
 	return nil

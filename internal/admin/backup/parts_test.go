@@ -54,8 +54,8 @@ func checkOnlyBackupFiles(t *testing.T, store objectstore.Store) {
 	t.Helper()
 	saved, err := Verify(t.Context(), store, 2, nil)
 	testcheck.RequireNoError(t, err)
-	if names, err := store.ListObjects(t.Context()); err != nil || len(names) != saved.FileCount+1 {
-		t.Errorf("names=%q error=%v, expected file_count=%d and the manifest", names, err, saved.FileCount)
+	if names, err := store.ListObjects(t.Context()); err != nil || len(names) != saved.FileCount+2 || !slices.Contains(names, ClockStepsName) {
+		t.Errorf("names=%q error=%v, expected file_count=%d, the manifest and the clock steps", names, err, saved.FileCount)
 	}
 }
 
@@ -288,6 +288,10 @@ func TestBackupContinuesAfterS3WasFullOrLostAFile(t *testing.T) {
 func TestBackupAtAnEarlierTimestampRestoresThoseRowsAndTheSettings(t *testing.T) {
 	source, rows, store := startCluster(t, servertest.Options{}), makeRandomRows(300), objectstore.Directory(t.TempDir())
 	source.putRows(rows)
+	rule := client.ExpiryRule{Prefix: []byte("\xff/"), Age: time.Hour}
+	testcheck.RequireNoError(t, source.DB.SetExpiryRule(t.Context(), rule))
+	// A more recent rule is not known to precede the snapshot.
+	time.Sleep(2 * bulk.MaxClockSkew)
 	snapshot, err := source.DB.OpenSnapshot(t.Context(), nil)
 	testcheck.RequireNoError(t, err)
 	source.putRows(map[string]string{"later": "row"})
@@ -297,8 +301,6 @@ func TestBackupAtAnEarlierTimestampRestoresThoseRowsAndTheSettings(t *testing.T)
 		RepairDelayMicroseconds: new(5 * hour), MaxBlockingTimeMicroseconds: new(6 * hour),
 	})
 	testcheck.RequireNoError(t, err)
-	rule := client.ExpiryRule{Prefix: []byte("\xff/"), Age: time.Hour}
-	testcheck.RequireNoError(t, source.DB.SetExpiryRule(t.Context(), rule))
 
 	at := snapshot.GetTimestamp()
 	distance := client.Timestamp(3*hour) << parakvv1.TimestampNodeBits

@@ -20,13 +20,15 @@ type RestoreResult struct {
 	Manifest
 	// UnfinishedParts is empty if the cluster is open.
 	UnfinishedParts []int `json:"unfinished_parts,omitempty"`
+	// WasOpen is set if the cluster already equalled the backup, so nothing was written.
+	WasOpen bool `json:"already_open,omitzero"`
 }
 
 // targetState is how a restore finds its cluster.
 type targetState int
 
 const (
-	// targetOpen has rows, or the backup has none, so it is only compared.
+	// targetOpen has rows, or its restore of a backup without rows has ended, so it is only compared.
 	targetOpen targetState = iota
 	// targetEmpty was closed by this command.
 	targetEmpty
@@ -56,6 +58,7 @@ func (s *Source) RestorePart(ctx context.Context, cluster *bulk.Cluster) (Restor
 		return result, err
 	}
 	if target == targetOpen {
+		result.WasOpen = true
 		return result, s.compareOpenCluster(ctx, cluster)
 	}
 	watched, stopWatching := cluster.WatchRestore(ctx, errSuperseded, s.hasEnded)
@@ -91,10 +94,9 @@ func (s *Source) closeCluster(ctx context.Context, cluster *bulk.Cluster) (targe
 		case errors.Is(context.Cause(watched), errClosedMeanwhile):
 		case err != nil:
 			return 0, err
-		case hasRows && (s.OnRowsRestored != nil || (s.RowCount == 0 && !s.part.isWhole())):
-			// A comparison with the files of this part would not cover those rows.
+		case hasRows && s.OnRowsRestored != nil:
 			return 0, errors.New("a restore needs an empty cluster, and nothing was written")
-		case hasRows || (s.RowCount == 0 && s.OnRowsRestored == nil):
+		case hasRows || (s.RowCount == 0 && s.OnRowsRestored == nil && ID(state.EndedRestoreId) == s.BackupID):
 			return targetOpen, nil
 		case s.part.isWhole() && s.OnRowsRestored == nil:
 			// Otherwise another part or a second follower may already be writing.
@@ -115,16 +117,22 @@ func (s *Source) closeCluster(ctx context.Context, cluster *bulk.Cluster) (targe
 	return 0, err
 }
 
-func (s *Source) compareOpenCluster(ctx context.Context, cluster *bulk.Cluster) error {
-	err := s.compareCluster(ctx, cluster)
+// compareOpenCluster succeeds only if the cluster has all rows of the backup and its Configuration. The restore of
+// an open cluster may have been abandoned, so the files of one part prove nothing.
+func (s *Source) compareOpenCluster(ctx context.Context, cluster *bulk.Cluster) (err error) {
+	whole := s
+	if !s.part.isWhole() {
+		whole, err = Verify(ctx, s.store, cluster.Parallelism, cluster.OnProgress)
+	}
+	if err == nil {
+		err = whole.compareCluster(ctx, cluster)
+	}
 	if errors.Is(err, errMismatch) {
 		return fmt.Errorf("a restore needs an empty cluster, and nothing was written: %w", err)
-	}
-	if err != nil || s.RowCount > 0 {
+	} else if err != nil {
 		return err
 	}
-	// A backup without rows still has a configuration.
-	return s.Configuration.ApplyTo(ctx, cluster)
+	return s.Configuration.compareWithCluster(ctx, cluster)
 }
 
 // AbandonRestore opens a cluster with the rows that its unfinished restore has
@@ -137,7 +145,7 @@ func AbandonRestore(ctx context.Context, cluster *bulk.Cluster) (ID, error) {
 	if state.RestoreId == 0 {
 		return 0, errors.New("the cluster has no unfinished restore")
 	}
-	return ID(state.RestoreId), cluster.SetRestore(ctx, state.RestoreId, false, 0)
+	return ID(state.RestoreId), cluster.SendRestoreState(ctx, &parakvv1.SetRestoreRequest{RestoreId: state.RestoreId, Abandoned: true})
 }
 
 // ConnectAsRestore returns a connection that a cluster admits while it is closed for restoreID.
@@ -173,14 +181,19 @@ func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config b
 	// The snapshot is at or above all commits of the restore.
 	snapshot, err := cluster.DB.OpenSnapshot(watched, nil)
 	if err == nil {
-		err = s.Configuration.ApplyTo(watched, cluster)
+		err = s.Configuration.ApplyTo(watched, cluster, s.BackupID, nil)
 	}
 	if err == nil {
-		return nil, cluster.SetRestore(ctx, uint64(s.BackupID), false, snapshot.GetTimestamp())
+		return nil, cluster.SendRestoreState(ctx, &parakvv1.SetRestoreRequest{
+			RestoreId: uint64(s.BackupID), MinClusterTime: uint64(snapshot.GetTimestamp()),
+			AgeTimestamp: s.clockSteps.ComputeAgeTimestamp(s.SnapshotTimestamp, s.Configuration),
+		})
 	}
-	if !s.part.isWhole() && errors.Is(context.Cause(watched), errSuperseded) {
+	if !s.part.isWhole() && ctx.Err() == nil {
 		// Two parts that finish together can both find all parts finished.
-		return nil, nil
+		if state, _ := cluster.GetRestoreState(ctx); s.hasEnded(state) {
+			return nil, s.Configuration.compareWithCluster(ctx, cluster)
+		}
 	}
 	return nil, err
 }

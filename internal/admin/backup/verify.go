@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -26,10 +28,22 @@ type Source struct {
 	OnRowsRestored func(context.Context, *bulk.Cluster) error
 	// Until is as in parakvv1.RecordRestorePartsRequest.
 	Until uint64
-	store objectstore.Store
-	part  Part
+	// clockSteps may be nil.
+	clockSteps *ClockSteps
+	store      objectstore.Store
+	part       Part
 	// files are those of part.
 	files []dataFile
+}
+
+// damageError gives an error the class errDamaged, and keeps its text.
+type damageError struct{ error }
+
+func (e damageError) Unwrap() []error { return []error{e.error, errDamaged} }
+
+// IsDamage reports whether an error of Verify is about the content of the backup, so that a repetition would fail too.
+func IsDamage(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamagedClockSteps)
 }
 
 // Verify reads every byte of a backup, and returns it only if it is complete and
@@ -45,10 +59,17 @@ func VerifyPart(ctx context.Context, store objectstore.Store, part Part, paralle
 		return nil, err
 	}
 	if !manifest.IsComplete {
-		return nil, fmt.Errorf("the backup is incomplete; run `parakv backup` with this location again to finish unfinished_parts=%v of part_count=%d",
-			manifest.listUnfinishedParts(), len(manifest.Parts))
+		return nil, damageError{fmt.Errorf("the backup is incomplete; run `parakv backup` with this location again to finish unfinished_parts=%v of part_count=%d",
+			manifest.listUnfinishedParts(), len(manifest.Parts))}
 	}
 	s := &Source{Manifest: manifest.Manifest, Configuration: manifest.Configuration, store: store, part: part}
+	stored, _, err := ReadClockSteps(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if stored.WriterID == s.BackupID {
+		s.clockSteps = stored.Steps
+	}
 	if manifest.hasParts() && !part.isWhole() {
 		// The writers checked the coverage of the files that the manifest lists, and each file has its number.
 		s.files, err = s.readFiles(ctx, &manifest, part, parallelism, onProgress)
@@ -59,10 +80,10 @@ func VerifyPart(ctx context.Context, store objectstore.Store, part Part, paralle
 		return nil, err
 	}
 	if err := checkCoverage(files, []kv.Span{{}}); err != nil {
-		return nil, err
+		return nil, damageError{err}
 	}
 	if totals := sumFiles(files); totals != s.Totals {
-		return nil, fmt.Errorf("the data files have row_count=%d byte_count=%d, but the manifest has %d and %d", totals.RowCount, totals.ByteCount, s.RowCount, s.ByteCount)
+		return nil, damageError{fmt.Errorf("the data files have row_count=%d byte_count=%d, but the manifest has %d and %d", totals.RowCount, totals.ByteCount, s.RowCount, s.ByteCount)}
 	}
 	s.files = slices.DeleteFunc(files, func(file dataFile) bool { return !manifest.hasParts() && !part.ownsIndex(file.number-1) })
 	return s, nil

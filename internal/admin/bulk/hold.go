@@ -89,6 +89,11 @@ func (h *Hold) Release(ctx context.Context) {
 	h.removeFromCluster(ctx)
 }
 
+// ReleaseHistory is Hold.Release for a hold whose renewals have stopped.
+func (c *Cluster) ReleaseHistory(ctx context.Context, id uint64, timestamp client.Timestamp) {
+	(&Hold{cluster: c, id: id, timestamp: timestamp}).removeFromCluster(ctx)
+}
+
 func (h *Hold) removeFromCluster(ctx context.Context) {
 	if err := h.setDuration(context.WithoutCancel(ctx), 0); err != nil {
 		h.cluster.ReportWarning(fmt.Errorf("the hold of the snapshot was not released, and may retain history until it expires: %w", err))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -23,6 +24,12 @@ func (c *Cluster) callAnyNode(ctx context.Context, call func(context.Context, pa
 }
 
 func (c *Cluster) callAnyNodeWithin(ctx context.Context, attemptTimeout time.Duration, call func(context.Context, parakvv1.BulkClient) error) error {
+	return c.callAnyConnection(ctx, attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		return call(ctx, parakvv1.NewBulkClient(connection))
+	})
+}
+
+func (c *Cluster) callAnyConnection(ctx context.Context, attemptTimeout time.Duration, call func(context.Context, *grpc.ClientConn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Client.RequestTimeout)
 	defer cancel()
 	rejections := adminclient.TLSRejections{}
@@ -43,14 +50,14 @@ func (c *Cluster) callAnyNodeWithin(ctx context.Context, attemptTimeout time.Dur
 	}
 }
 
-func (c *Cluster) callNode(ctx context.Context, timeout time.Duration, address string, call func(context.Context, parakvv1.BulkClient) error) error {
+func (c *Cluster) callNode(ctx context.Context, timeout time.Duration, address string, call func(context.Context, *grpc.ClientConn) error) error {
 	connection, err := c.Pool.GetConnection(address)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := c.Pool.StartTimeout(ctx, timeout, address)
 	defer cancel()
-	return call(ctx, parakvv1.NewBulkClient(connection))
+	return call(ctx, connection)
 }
 
 func (c *Cluster) listAddresses() []string {

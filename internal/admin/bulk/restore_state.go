@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
@@ -24,24 +26,28 @@ func (c *Cluster) GetRestoreState(ctx context.Context) (state *parakvv1.GetResto
 // SetRestore closes the cluster for a restore or opens it, and waits until the
 // nodes that respond have learned of that. The cluster time advances above minClusterTime.
 func (c *Cluster) SetRestore(ctx context.Context, restoreID uint64, isClosed bool, minClusterTime client.Timestamp) error {
-	return c.setRestoreWithin(ctx, nodeTimeout, restoreID, isClosed, minClusterTime)
+	return c.SendRestoreState(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: isClosed, MinClusterTime: uint64(minClusterTime)})
+}
+
+// SendRestoreState is SetRestore for a whole request, whose cluster ID and directory version it sets.
+func (c *Cluster) SendRestoreState(ctx context.Context, request *parakvv1.SetRestoreRequest) error {
+	return c.setRestoreWithin(ctx, nodeTimeout, request)
 }
 
 // CloseForRestore is SetRestore for a cluster that took scanDuration to be found empty. The node
 // repeats that scan, which is slow over many deleted rows.
 func (c *Cluster) CloseForRestore(ctx context.Context, restoreID uint64, minClusterTime client.Timestamp, scanDuration time.Duration) error {
-	return c.setRestoreWithin(ctx, nodeTimeout+2*scanDuration, restoreID, true, minClusterTime)
+	return c.setRestoreWithin(ctx, nodeTimeout+2*scanDuration, &parakvv1.SetRestoreRequest{RestoreId: restoreID, Closed: true, MinClusterTime: uint64(minClusterTime)})
 }
 
-func (c *Cluster) setRestoreWithin(ctx context.Context, attemptTimeout time.Duration, restoreID uint64, isClosed bool, minClusterTime client.Timestamp) error {
+func (c *Cluster) setRestoreWithin(ctx context.Context, attemptTimeout time.Duration, request *parakvv1.SetRestoreRequest) error {
 	if err := c.callAnyNodeWithin(ctx, attemptTimeout, func(ctx context.Context, node parakvv1.BulkClient) error {
 		state, err := node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})
 		if err != nil {
 			return err
 		}
-		_, err = node.SetRestore(ctx, &parakvv1.SetRestoreRequest{
-			RestoreId: restoreID, Closed: isClosed, ClusterId: c.ID, MinClusterTime: uint64(minClusterTime), ObservedDirectoryVersion: state.DirectoryVersion,
-		})
+		request.ClusterId, request.ObservedDirectoryVersion = c.ID, state.DirectoryVersion
+		_, err = node.SetRestore(ctx, request)
 		return err
 	}); err != nil {
 		return err
@@ -50,10 +56,10 @@ func (c *Cluster) setRestoreWithin(ctx context.Context, attemptTimeout time.Dura
 	for _, address := range c.listAddresses() {
 		group.Go(func() {
 			// A node that fails here learns the state from its next heartbeat.
-			_ = c.callNode(ctx, nodeTimeout, address, func(ctx context.Context, node parakvv1.BulkClient) error {
+			_ = c.callNode(ctx, nodeTimeout, address, func(ctx context.Context, connection *grpc.ClientConn) error {
 				for {
-					response, err := node.GetRestore(ctx, &parakvv1.GetRestoreRequest{})
-					if err != nil || (response.RestoreId == restoreID) == isClosed {
+					response, err := parakvv1.NewBulkClient(connection).GetRestore(ctx, &parakvv1.GetRestoreRequest{})
+					if err != nil || (response.RestoreId == request.RestoreId) == request.Closed {
 						return err
 					}
 					if err := timers.SleepFor(ctx, retryInterval/5); err != nil {

@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
@@ -43,6 +40,8 @@ type ArchiveOptions struct {
 	SegmentInterval time.Duration
 	// OnChange receives the state of the location after each change, one call at a time.
 	OnChange func(Summary)
+	// OnSnapshotAttempt receives whether the snapshots and the pruning are failing, after each attempt.
+	OnSnapshotAttempt func(hasFailed bool)
 }
 
 // archiver is one run of Archive.
@@ -52,6 +51,7 @@ type archiver struct {
 	store     objectstore.Store
 	writer    *manifestWriter
 	segmenter *segmenter
+	watcher   *configurationWatcher
 }
 
 // upload is a segment on its way to the store.
@@ -102,7 +102,9 @@ func (a *archiver) archiveFeed(ctx context.Context) error {
 	var producers, consumers sync.WaitGroup
 	defer consumers.Wait()
 	uploads, start := make(chan *upload, maxUploadCount), a.writer.getManifest()
+	a.watcher = newConfigurationWatcher(a.cluster, a.store, start)
 	a.segmenter = newSegmenter(start, func(ended *draft) {
+		ended.configurations = a.watcher.takeChanges(writing, ended.after, ended.through)
 		next := &upload{segmentHeader: ended.segmentHeader, finished: make(chan struct{})}
 		uploads <- next
 		consumers.Go(func() {
@@ -120,7 +122,8 @@ func (a *archiver) archiveFeed(ctx context.Context) error {
 		feedErr = a.readFeed(reading, start.RecoveryPoint)
 		stopReading()
 	})
-	producers.Go(func() { a.watchConfiguration(reading, start.Configuration) })
+	// The last segments need a reading too.
+	consumers.Go(func() { a.watcher.watchConfiguration(writing, a.SegmentInterval/2) })
 	producers.Go(func() { a.maintainSnapshots(reading, writing) })
 	producers.Go(func() {
 		for timers.SleepFor(reading, a.SegmentInterval) == nil {
@@ -133,6 +136,9 @@ func (a *archiver) archiveFeed(ctx context.Context) error {
 		close(uploads)
 	})
 	err := a.publishUploads(writing, uploads)
+	if err == nil && errors.Is(feedErr, client.ErrHistoryExpired) {
+		err = a.recordEnd(writing, feedErr)
+	}
 	stopReading()
 	stopWriting()
 	for skipped := range uploads {
@@ -161,7 +167,7 @@ func (a *archiver) readFeed(ctx context.Context, after client.Timestamp) error {
 
 func (a *archiver) describeFeedError(err error) error {
 	if errors.Is(err, client.ErrHistoryExpired) {
-		return fmt.Errorf("the cluster lacks the changes after recovery_point=%s, so this backup ends there; start a new one in an empty location: %w",
+		return fmt.Errorf("the cluster's change feed cannot continue at recovery_point=%s, so this backup ends there; start a new one in an empty location, and a new standby from that: %w",
 			FormatTimestamp(a.writer.getManifest().RecoveryPoint), err)
 	}
 	return err
@@ -193,31 +199,4 @@ func (a *archiver) publishUploads(ctx context.Context, uploads <-chan *upload) e
 		}
 	}
 	return nil
-}
-
-// watchConfiguration dates each change by a timestamp from after it. A restore to
-// the time before a wrong expiry rule therefore never has that rule.
-func (a *archiver) watchConfiguration(ctx context.Context, known backup.Configuration) {
-	for wasRead := true; ; {
-		current, err := backup.ReadConfiguration(ctx, a.cluster)
-		if err == nil && !areEqual(current, &known) {
-			var timestamp client.Timestamp
-			timestamp, err = backup.ChooseTimestamp(ctx, a.cluster, 0)
-			if err == nil {
-				known = *current
-				a.segmenter.addConfiguration(timedConfiguration{timestamp, known})
-			}
-		}
-		if err != nil && wasRead && ctx.Err() == nil {
-			a.cluster.ReportWarning(fmt.Errorf("changes of the settings and expiry rules are not backed up until they can be read again: %w", err))
-		}
-		wasRead = err == nil
-		if timers.SleepFor(ctx, a.SegmentInterval/2) != nil {
-			return
-		}
-	}
-}
-
-func areEqual(left, right *backup.Configuration) bool {
-	return proto.Equal(left.Settings, right.Settings) && reflect.DeepEqual(left.ExpiryRules, right.ExpiryRules)
 }

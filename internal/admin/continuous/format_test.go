@@ -86,7 +86,7 @@ func FuzzDecodeManifest(f *testing.F) {
 		}
 		_, _ = m.selectSnapshot(0, m.RecoveryPoint)
 		m.addRun(1)
-		m.removeExpiredObjects(time.Second)
+		m.removeFirstSnapshots(m.countExpiredSnapshots(m.RecoveryPoint, time.Second))
 		testcheck.RequireNoError(t, m.validate())
 	})
 }
@@ -114,7 +114,7 @@ func TestRandomEditsKeepTheManifestValidAndTheRetentionRestorable(t *testing.T) 
 		case 2:
 			last.BackupID, firstRestorable = step+1, min(firstRestorable, last.Timestamp)
 		case 3:
-			m.removeExpiredObjects(retention)
+			m.removeFirstSnapshots(m.countExpiredSnapshots(m.RecoveryPoint, retention))
 		default:
 			now, runBySegment[m.NextSegment] = now.Add(time.Second), m.getLastRun().ID
 			m.NextSegment, m.RecoveryPoint = m.NextSegment+1, makeTimestamp(now)

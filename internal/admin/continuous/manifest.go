@@ -28,7 +28,7 @@ const (
 // ErrAbsent is the error for a location that has no continuous backup.
 var ErrAbsent = errors.New("the location holds no continuous backup")
 
-// manifest is the only mutable object of a location, apart from those within an incomplete snapshot.
+// manifest is the only mutable object of a location, apart from the clock steps and those within an incomplete snapshot.
 type manifest struct {
 	FormatVersion int       `json:"format_version"`
 	BackupID      backup.ID `json:"backup_id"`
@@ -100,18 +100,18 @@ func (m *manifest) addSnapshot() {
 	m.Snapshots = append(m.Snapshots, snapshot{Timestamp: m.RecoveryPoint, FirstSegment: m.NextSegment, Configuration: m.Configuration})
 }
 
-// countExpiredSnapshots returns how many of the first snapshots no timestamp within retention needs.
-func (m *manifest) countExpiredSnapshots(retention time.Duration) int {
-	horizon, err := client.MakeTimestamp(m.RecoveryPoint.ToTime().Add(-retention))
+// countExpiredSnapshots returns how many of the first snapshots no timestamp within retention of now needs.
+func (m *manifest) countExpiredSnapshots(now client.Timestamp, retention time.Duration) int {
+	horizon, err := client.MakeTimestamp(now.ToTime().Add(-retention))
 	if err != nil {
 		return 0
 	}
 	return max(m.findSnapshotIndex(horizon), 0)
 }
 
-// removeExpiredObjects keeps every timestamp within retention restorable.
-func (m *manifest) removeExpiredObjects(retention time.Duration) {
-	m.Snapshots = m.Snapshots[m.countExpiredSnapshots(retention):]
+// removeFirstSnapshots also removes the runs that only those snapshots need.
+func (m *manifest) removeFirstSnapshots(snapshotCount int) {
+	m.Snapshots = m.Snapshots[snapshotCount:]
 	m.Runs = m.Runs[m.findRunIndex(m.getFirstSegment()):]
 }
 

@@ -58,17 +58,13 @@ func makeFirstManifest(ctx context.Context, cluster *bulk.Cluster, store objects
 			return nil, fmt.Errorf("the location is not empty: it has file=%q and no %s", name, manifestName)
 		}
 	}
-	configuration, err := backup.ReadConfiguration(ctx, cluster)
+	start, configuration, _, err := backup.ReadConfigurationAt(ctx, cluster, start)
 	if err != nil {
-		return nil, fmt.Errorf("read the settings: %w", err)
+		return nil, err
 	}
 	if configuration.Settings.GetChangeRetentionMicroseconds() == 0 {
 		return nil, errors.New("a continuous backup needs the change feed, but change_retention=0; run `parakv settings set --change-retention D` " +
 			"with a duration above the longest interruption of the backup")
-	}
-	start, err = backup.ChooseTimestamp(ctx, cluster, start)
-	if err != nil {
-		return nil, err
 	}
 	for _, err := range cluster.DB.ReadChanges(ctx, client.ChangeOptions{After: start, Until: start + 1}) {
 		if err != nil {

@@ -28,6 +28,8 @@ type progress struct {
 	Target   client.Timestamp `json:"target,string"`
 	// Limit is the position at which the cluster opens, and is at least Target. It is zero on a standby.
 	Limit client.Timestamp `json:"limit,string"`
+	// LimitKind is the command that has set Limit.
+	LimitKind commandKind `json:"limit_kind,omitzero"`
 	// Segment has the timestamp that follows Position.
 	Segment uint64 `json:"segment"`
 	// Configuration is the source's at Position. It is applied at the Limit, unless SkipsSettings.
@@ -91,6 +93,12 @@ func (r *progressRow) makeCondition() client.Operation {
 		return client.CheckAbsent(r.key)
 	}
 	return client.CheckValue(r.key, r.encoded)
+}
+
+// checkUnchanged fails with client.ErrConditionFailed once the row has changed.
+func (r *progressRow) checkUnchanged(ctx context.Context) error {
+	_, err := r.cluster.DB.CommitBatch(ctx, r.makeCondition())
+	return err
 }
 
 // editProgress stores the result of edit by compare-and-set.

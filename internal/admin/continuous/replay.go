@@ -18,6 +18,10 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// clockLead is how far above a target the cluster time is raised, so that a standby with a late clock rarely changes its directory.
 	clockLead = time.Second
+	// clockStepsTimeout keeps a lost location from delaying the opening.
+	clockStepsTimeout = 5 * time.Second
+	// openingTimeout is how long a follower waits for the command that has deleted the row.
+	openingTimeout = 5 * time.Second
 )
 
 var errEnded = errors.New("another command has opened the cluster")
@@ -37,11 +41,13 @@ type replay struct {
 	tracker    *bulk.Tracker
 	// sourcelessDeadline ends the wait of a process without a source.
 	sourcelessDeadline time.Time
+	// nextEndCheckAt is when a standby without new segments asks whether its backup has ended, or zero.
+	nextEndCheckAt time.Time
 }
 
-// runReplay returns the restored timestamp once the cluster is open. It first calls prepare, which may
-// edit the progress and set the source, and repeats that call if another process changes the row meanwhile.
-func runReplay(ctx context.Context, cluster *bulk.Cluster, backupID backup.ID, prepare func(context.Context, *replay) error) (client.Timestamp, error) {
+// runReplay returns once the cluster is open. It first calls prepare, which may edit the progress and set the source, and repeats
+// that call if another process changes the row meanwhile. If the row is absent then, prepare decides only whether the cluster may open.
+func runReplay(ctx context.Context, cluster *bulk.Cluster, backupID backup.ID, prepare func(context.Context, *replay) error) (RestoreResult, error) {
 	watched, stopWatching := cluster.WatchRestore(ctx, errEnded, func(state *parakvv1.GetRestoreResponse) bool {
 		return state != nil && backup.ID(state.RestoreId) != backupID
 	})
@@ -52,22 +58,32 @@ func runReplay(ctx context.Context, cluster *bulk.Cluster, backupID backup.ID, p
 		defer admitted.Close()
 		err = r.runSteps(watched, prepare)
 	}
-	if err != nil && !errors.Is(context.Cause(watched), errEnded) {
-		return r.row.Position, fmt.Errorf("%w; the cluster refuses clients until a restore or a promotion has finished", err)
+	state, stateErr := cluster.GetRestoreState(ctx)
+	switch {
+	case err != nil && (stateErr != nil || backup.ID(state.RestoreId) == backupID):
+		return RestoreResult{BackupID: backupID}, fmt.Errorf("%w; the cluster refuses clients until a restore or a promotion has finished", err)
+	case stateErr != nil:
+		return RestoreResult{BackupID: backupID}, stateErr
+	case backup.ID(state.EndedRestoreId) != backupID || state.RestoredThrough == 0:
+		return RestoreResult{BackupID: backupID}, errors.New("`parakv restore --abandon` has opened the cluster, which may hold parts of transactions")
+	default:
+		return describeOpenCluster(state), nil
 	}
-	state, err := cluster.GetRestoreState(ctx)
-	if err != nil {
-		return 0, err
-	}
-	if backup.ID(state.EndedRestoreId) != backupID || state.RestoredThrough == 0 {
-		return 0, errors.New("`parakv restore --abandon` has opened the cluster, which may hold parts of transactions")
-	}
-	return client.Timestamp(state.RestoredThrough), nil
+}
+
+func describeOpenCluster(state *parakvv1.GetRestoreResponse) RestoreResult {
+	return RestoreResult{BackupID: backup.ID(state.EndedRestoreId), RestoredThrough: client.Timestamp(state.RestoredThrough), HistoryStart: client.Timestamp(state.HistoryStart)}
+}
+
+// readFinalPosition returns the timestamp at which the cluster opens, once the row is absent.
+func (r *replay) readFinalPosition(ctx context.Context) (client.Timestamp, error) {
+	state, err := r.cluster.GetRestoreState(ctx)
+	return client.Timestamp(state.GetRestoredThrough()), err
 }
 
 func (r *replay) runSteps(ctx context.Context, prepare func(context.Context, *replay) error) error {
 	err := r.row.reload(ctx)
-	for isPrepared := false; err == nil && r.row.exists(); {
+	for isPrepared := false; err == nil && (r.row.exists() || !isPrepared); {
 		if isPrepared {
 			err = r.runStep(ctx)
 		} else {
@@ -98,15 +114,34 @@ func (r *replay) runStep(ctx context.Context) error {
 	switch row := r.row; {
 	case row.Position == row.Limit:
 		return r.finishReplay(ctx)
-	case r.source == nil && time.Now().After(r.sourcelessDeadline):
-		return fmt.Errorf("the cluster has only some of the changes after position=%d through target=%d, and no `parakv restore --follow` has written the others", row.Position, row.Target)
 	case r.source == nil:
-		return r.waitAndReload(ctx)
+		return r.waitForOtherProcess(ctx)
 	case row.Position < row.Target:
 		return r.writeRound(ctx)
 	default:
 		return r.startRound(ctx)
 	}
+}
+
+// waitForOtherProcess is one step of a process without a source.
+func (r *replay) waitForOtherProcess(ctx context.Context) error {
+	if time.Now().After(r.sourcelessDeadline) {
+		return fmt.Errorf("the cluster has only some of the changes after position=%d through target=%d, and no `parakv restore --follow` has written the others",
+			r.row.Position, max(r.row.Target, r.row.Limit))
+	}
+	return r.waitAndReload(ctx)
+}
+
+// waitForSegment is one step of a standby that has caught up.
+func (r *replay) waitForSegment(ctx context.Context) error {
+	if now := time.Now(); now.After(r.nextEndCheckAt) {
+		isIdle := !r.nextEndCheckAt.IsZero()
+		r.nextEndCheckAt = now.Add(endCheckInterval)
+		if isIdle {
+			return r.source.checkNotEnded(ctx)
+		}
+	}
+	return r.waitAndReload(ctx)
 }
 
 func (r *replay) waitAndReload(ctx context.Context) error {
@@ -125,8 +160,9 @@ func (r *replay) startRound(ctx context.Context) error {
 	}
 	through := cmp.Or(r.row.Limit, r.source.manifest.RecoveryPoint)
 	if through <= r.row.Position {
-		return r.waitAndReload(ctx)
+		return r.waitForSegment(ctx)
 	}
+	r.nextEndCheckAt = time.Time{}
 	next, err := r.source.readRound(ctx, &r.row.progress, through, true)
 	if err != nil {
 		return err
@@ -178,12 +214,28 @@ func (r *replay) writeRound(ctx context.Context) (err error) {
 
 // finishReplay keeps rule R4. It first records all that the row still holds.
 func (r *replay) finishReplay(ctx context.Context) error {
-	err := r.cluster.AdvanceRestore(ctx, &parakvv1.AdvanceRestoreRequest{RestoreId: uint64(r.backupID), RestoredThrough: uint64(r.row.Position)})
+	err := r.cluster.AdvanceRestore(ctx, &parakvv1.AdvanceRestoreRequest{
+		RestoreId: uint64(r.backupID), RestoredThrough: uint64(r.row.Position), AgeTimestamp: r.computeAgeTimestamp(ctx),
+	})
 	if err == nil && !r.row.SkipsSettings {
-		err = r.row.Configuration.ApplyTo(ctx, r.cluster)
+		err = r.row.Configuration.ApplyTo(ctx, r.cluster, r.backupID, r.row.checkUnchanged)
 	}
 	if err != nil {
 		return err
 	}
 	return r.row.deleteRow(ctx)
+}
+
+// computeAgeTimestamp returns zero if the source's clock steps are unknown, which only delays the expiry of the restored rows.
+func (r *replay) computeAgeTimestamp(ctx context.Context) uint64 {
+	if r.source == nil {
+		return 0
+	}
+	timeout, cancel := context.WithTimeout(ctx, clockStepsTimeout)
+	defer cancel()
+	steps, err := r.source.readClockSteps(timeout)
+	if err != nil && ctx.Err() == nil {
+		r.cluster.ReportWarning(fmt.Errorf("the ages of the restored rows count from the opening, because the source's clock steps cannot be read: %w", err))
+	}
+	return steps.ComputeAgeTimestamp(r.row.Position, &r.row.Configuration)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 
@@ -12,11 +13,12 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
 // RestoreOptions configures Source.Restore.
 type RestoreOptions struct {
-	// Until is the timestamp to restore. The default is the recovery point at the first command.
+	// Until is the timestamp to restore. The default is the recovery point.
 	Until client.Timestamp
 	// Follows makes the cluster a standby, which replays the backup until a promotion. Until must be zero.
 	Follows bool
@@ -29,12 +31,27 @@ type RestoreOptions struct {
 	OnPosition func(client.Timestamp)
 }
 
+func (o *RestoreOptions) getKind() commandKind {
+	switch {
+	case o.Follows:
+		return kindFollower
+	case o.Until != 0:
+		return kindUntil
+	default:
+		return kindRestore
+	}
+}
+
 // RestoreResult describes a cluster after Restore or Promote.
 type RestoreResult struct {
 	BackupID backup.ID `json:"backup_id"`
 	// RestoredThrough is the timestamp of the source cluster whose state the cluster had when it opened. It is zero while there are UnfinishedParts.
 	RestoredThrough client.Timestamp `json:"restored_through,string"`
+	// HistoryStart is the first position of the cluster's own change feed.
+	HistoryStart    client.Timestamp `json:"history_start,string"`
 	UnfinishedParts []int            `json:"unfinished_parts,omitempty"`
+	// WasOpen is set if an earlier command had opened the cluster, so nothing was replayed.
+	WasOpen bool `json:"already_open,omitzero"`
 }
 
 // Restore gives an empty cluster the state that the source cluster had at a timestamp, or continues that after an
@@ -55,30 +72,64 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster, options Res
 			return result, err
 		}
 	}
-	result.RestoredThrough, err = runReplay(ctx, cluster, result.BackupID, func(ctx context.Context, r *replay) error {
+	requested := &Source{store: s.store, manifest: s.manifest}
+	result, err = runReplay(ctx, cluster, result.BackupID, func(ctx context.Context, r *replay) error {
 		r.source, r.onPosition = s, options.OnPosition
+		if !r.row.exists() {
+			return requested.checkFinishedReplay(ctx, r, options)
+		}
 		return s.adoptOptions(ctx, r.row, options)
 	})
-	if err == nil && options.Until != 0 && result.RestoredThrough != options.Until {
-		err = fmt.Errorf("another command has opened the cluster at restored_through=%d instead of until=%d", result.RestoredThrough, options.Until)
+	if err != nil {
+		return result, err
 	}
-	return result, err
+	return result, requested.checkRestoredThrough(ctx, result.RestoredThrough, options)
 }
 
-// adoptOptions moves the limit to options.Until. It never removes the limit, so a restarted follower cannot undo a promotion.
+// checkRestoredThrough fails if another command has ended the replay at a timestamp that options do not ask for.
+func (s *Source) checkRestoredThrough(ctx context.Context, restoredThrough client.Timestamp, options RestoreOptions) error {
+	switch kind := options.getKind(); {
+	case kind == kindRestore:
+		return s.checkNoCommitAfter(ctx, restoredThrough)
+	case kind == kindUntil && restoredThrough != options.Until:
+		return fmt.Errorf("another command has ended the replay at restored_through=%d instead of until=%d; restore into a new cluster", restoredThrough, options.Until)
+	default:
+		return nil
+	}
+}
+
+// checkFinishedReplay decides whether this command may open a closed cluster whose replay an earlier one has finished.
+func (s *Source) checkFinishedReplay(ctx context.Context, r *replay, options RestoreOptions) error {
+	position, err := r.readFinalPosition(ctx)
+	if err != nil {
+		return err
+	}
+	if options.Follows {
+		// The opening ends ctx.
+		err = cmp.Or(timers.SleepFor(ctx, openingTimeout), fmt.Errorf("the cluster is no standby: its replay has ended at restored_through=%d; follow into a new cluster", position))
+	} else {
+		err = s.checkRestoredThrough(ctx, position, options)
+	}
+	if err != nil {
+		return fmt.Errorf("%w, or open this one with --until %d", err, position)
+	}
+	return nil
+}
+
+// adoptOptions never removes the limit, so a restarted follower cannot undo a promotion.
 func (s *Source) adoptOptions(ctx context.Context, row *progressRow, options RestoreOptions) error {
-	switch {
-	case options.Until == 0 && !options.Follows && row.Limit == 0:
-		return errors.New("the cluster is a standby; pass --follow to continue, or run `parakv promote`")
-	case options.Until == 0 || options.Until == row.Limit:
-	case options.Until < row.Target:
-		return fmt.Errorf("until=%s is below target=%s, whose changes the cluster may already have; restore into a new cluster",
-			FormatTimestamp(options.Until), FormatTimestamp(row.Target))
-	case options.Until > s.manifest.RecoveryPoint:
+	limit, kind, err := row.selectLimit(options.getKind(), cmp.Or(options.Until, s.manifest.RecoveryPoint))
+	if err != nil {
+		return err
+	}
+	if options.Until > s.manifest.RecoveryPoint && options.Until != row.Limit {
 		return s.manifest.checkRestorable(options.Until)
 	}
 	return row.editProgress(ctx, func(p *progress) {
-		p.Limit, p.Origin, p.SkipsSettings = cmp.Or(options.Until, p.Limit), options.Origin, p.SkipsSettings || options.SkipsSettings
+		p.Limit, p.LimitKind, p.Origin = limit, kind, options.Origin
+		if !options.Follows || limit == 0 {
+			p.SkipsSettings = options.SkipsSettings
+		}
 	})
 }
 
@@ -98,14 +149,19 @@ func (s *Source) restoreSnapshot(ctx context.Context, cluster *bulk.Cluster, clo
 			return nil, s.startReplay(ctx, cluster, start)
 		}
 	}
-	if !options.Follows && options.Part.Number <= 1 {
-		if _, err := s.verifySegments(ctx, start, limit, cluster.OnProgress); err != nil {
-			return nil, err
+	rows, err := s.verifyRestore(ctx, cluster, start, limit, options)
+	// The parts of a restore could choose different snapshots.
+	for isSnapshotDamage(err) && errors.As(err, &snapshotError{}) && closedID == 0 && options.Part.Count <= 1 {
+		index := s.manifest.findSnapshotIndex(start.Timestamp - 1)
+		if index < 0 {
+			break
 		}
+		cluster.ReportWarning(fmt.Errorf("the restore starts from an earlier snapshot: %w", err))
+		start = &s.manifest.Snapshots[index]
+		rows, err = s.verifyRestore(ctx, cluster, start, limit, options)
 	}
-	rows, err := s.verifySnapshot(ctx, start, options.Part, cluster.Parallelism, cluster.OnProgress)
 	if err != nil {
-		return nil, err
+		return nil, s.describePruning(ctx, start, err)
 	}
 	rows.Until = uint64(options.Until)
 	if options.Follows {
@@ -121,7 +177,34 @@ func (s *Source) restoreSnapshot(ctx context.Context, cluster *bulk.Cluster, clo
 	if err != nil && ctx.Err() == nil && s.isReplayStarted(ctx, cluster) {
 		return nil, nil
 	}
-	return result.UnfinishedParts, err
+	return result.UnfinishedParts, s.describePruning(ctx, start, err)
+}
+
+// snapshotError is a failed verification of a snapshot, as opposed to that of the segments.
+type snapshotError struct{ error }
+
+func (e snapshotError) Unwrap() error { return e.error }
+
+// verifyRestore reads what this process needs to reach limit from start.
+func (s *Source) verifyRestore(ctx context.Context, cluster *bulk.Cluster, start *snapshot, limit client.Timestamp, options RestoreOptions) (*backup.Source, error) {
+	if !options.Follows && options.Part.Number <= 1 {
+		if _, err := s.verifySegments(ctx, start, limit, cluster.OnProgress); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := s.verifySnapshot(ctx, start, options.Part, cluster.Parallelism, cluster.OnProgress)
+	if err != nil {
+		return nil, snapshotError{err}
+	}
+	return rows, nil
+}
+
+// describePruning names the cause if failure is a missing file of a snapshot that was pruned meanwhile.
+func (s *Source) describePruning(ctx context.Context, start *snapshot, failure error) error {
+	if errors.Is(failure, fs.ErrNotExist) && s.refreshManifest(ctx) == nil && s.manifest.Snapshots[0].Timestamp > start.Timestamp {
+		return fmt.Errorf("%s was pruned during the restore; run the backup with a longer --retention, and restore into a new cluster: %w", start.getName(), failure)
+	}
+	return failure
 }
 
 func makeFirstProgress(start *snapshot, limit client.Timestamp, options RestoreOptions) progress {
@@ -130,7 +213,7 @@ func makeFirstProgress(start *snapshot, limit client.Timestamp, options RestoreO
 		Configuration: start.Configuration, SkipsSettings: options.SkipsSettings, Origin: options.Origin,
 	}
 	if !options.Follows {
-		first.Limit = limit
+		first.Limit, first.LimitKind = limit, options.getKind()
 	}
 	return first
 }

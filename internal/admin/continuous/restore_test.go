@@ -115,7 +115,7 @@ func TestRestoreHasTheSettingsAndExpiryRulesOfItsTimestamp(t *testing.T) {
 	changeConfiguration := func(change func() error) (client.Timestamp, *backup.Configuration) {
 		testcheck.RequireNoError(t, change())
 		expected := p.readConfiguration()
-		waitUntil(t, "the change was archived", func() bool { return areEqual(&openSource(t, p.store).manifest.Configuration, expected) })
+		waitUntil(t, "the change was archived", func() bool { return openSource(t, p.store).manifest.Configuration.IsEqual(expected) })
 		return p.commitAndArchive(), expected
 	}
 	expectedByTime := map[client.Timestamp]*backup.Configuration{p.commitAndArchive(): p.readConfiguration()}
@@ -133,7 +133,7 @@ func TestRestoreHasTheSettingsAndExpiryRulesOfItsTimestamp(t *testing.T) {
 	for at, expected := range expectedByTime {
 		target := startCluster(t, 0)
 		testcheck.RequireNoError(t, target.restoreUntil(p.store, at))
-		if actual := target.readConfiguration(); !areEqual(actual, expected) {
+		if actual := target.readConfiguration(); !actual.IsEqual(expected) {
 			t.Errorf("timestamp=%d: configuration=%v, expected %v", at, actual, expected)
 		}
 	}

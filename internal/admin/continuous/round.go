@@ -33,7 +33,10 @@ func (s *Source) readRound(ctx context.Context, p *progress, through client.Time
 	r := &round{after: p.Position, through: p.Position, nextSegment: p.Segment, configuration: p.Configuration}
 	progressKey, byteCount := getProgressKey(s.manifest.BackupID), 0
 	for next, err := range s.iterateSegments(ctx, p.Segment, p.Position, through) {
-		if err != nil {
+		if err != nil && mayEndEarly && r.through > r.after {
+			// The next round starts with this segment, and reports the error.
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		r.through = min(next.through, through)

@@ -14,8 +14,6 @@ type segmenter struct {
 
 	mutex sync.Mutex
 	next  *draft
-	// pendingConfigurations wait for the feed to reach their timestamps.
-	pendingConfigurations []timedConfiguration
 }
 
 // newSegmenter continues at the recovery point of m.
@@ -36,14 +34,6 @@ func (s *segmenter) addEvent(event *client.ChangeEvent) {
 	}
 }
 
-func (s *segmenter) addConfiguration(changed timedConfiguration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// Earlier timestamps belong to segments that are already emitted.
-	changed.timestamp = max(changed.timestamp, s.next.after+1)
-	s.pendingConfigurations = append(s.pendingConfigurations, changed)
-}
-
 // endSegment emits a segment if the feed has advanced since the last one.
 func (s *segmenter) endSegment() {
 	s.mutex.Lock()
@@ -55,9 +45,6 @@ func (s *segmenter) endSegment() {
 
 func (s *segmenter) emitNext() {
 	ended := s.next
-	for len(s.pendingConfigurations) > 0 && s.pendingConfigurations[0].timestamp <= ended.through {
-		ended.configurations, s.pendingConfigurations = append(ended.configurations, s.pendingConfigurations[0]), s.pendingConfigurations[1:]
-	}
 	s.next = newDraft(ended.backupID, ended.number+1, ended.through)
 	s.emit(ended)
 }

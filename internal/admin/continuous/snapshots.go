@@ -1,49 +1,53 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
-	"strings"
+	"io/fs"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
-	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
 // maxRetryDelay spaces the attempts of a snapshot or a deletion that keeps failing.
 const maxRetryDelay = time.Minute
 
-// substorePattern matches the names of snapshots and runs. Pruning leaves all others alone.
-var substorePattern = regexp.MustCompile("^(" + snapshotPrefix + "[0-9]+|" + runPrefix + "[0-9a-f]{16})$")
+// errUnusableSnapshot marks the failure of an incomplete snapshot that no further attempt should finish.
+var errUnusableSnapshot = errors.New("the snapshot cannot be finished")
+
+// snapshotKeeper is the goroutine of a run that adds and removes snapshots.
+type snapshotKeeper struct {
+	*archiver
+	hasUnusedObjects bool
+	// isDamaged has the complete snapshots that have failed a verification.
+	isDamaged map[backup.ID]bool
+	// stalledSince is the first of the failures that have left the last snapshot with stalledObjectCount objects, or zero.
+	stalledSince       time.Time
+	stalledObjectCount int
+}
 
 // maintainSnapshots takes the snapshots and prunes the location until ctx ends. Its failures are only warnings, because the segments
 // matter more. It changes the manifest within writing, since an interrupted change would also end that of the last segments.
 func (a *archiver) maintainSnapshots(ctx, writing context.Context) {
 	// An earlier run may have left unused objects.
-	hasUnusedObjects := true
+	k := &snapshotKeeper{archiver: a, hasUnusedObjects: true, isDamaged: map[backup.ID]bool{}}
 	for delay := a.SegmentInterval; ; {
-		var err error
-		if a.writer.getManifest().countExpiredSnapshots(a.Retention) > 0 {
-			hasUnusedObjects = true
-			err = a.writer.editManifest(writing, func(m *manifest) { m.removeExpiredObjects(a.Retention) })
+		err := errors.Join(k.pruneLocation(ctx, writing), k.takeSnapshotIfDue(ctx, writing))
+		if ctx.Err() != nil {
+			return
 		}
-		if err == nil && hasUnusedObjects {
-			err = deleteUnusedObjects(ctx, a.store)
-			hasUnusedObjects = err != nil
-		}
-		isReplaced, snapshotErr := a.takeSnapshotIfDue(ctx, writing)
-		hasUnusedObjects = hasUnusedObjects || isReplaced
-		err = errors.Join(err, snapshotErr)
 		if err == nil {
 			delay = a.SegmentInterval
-		} else if ctx.Err() == nil {
+		} else {
 			delay = min(2*delay, maxRetryDelay)
 			a.cluster.ReportWarning(fmt.Errorf("a snapshot or the pruning has failed, and is repeated in %v: %w", delay, err))
+		}
+		if a.OnSnapshotAttempt != nil {
+			a.OnSnapshotAttempt(err != nil)
 		}
 		if timers.SleepFor(ctx, delay) != nil {
 			return
@@ -51,84 +55,72 @@ func (a *archiver) maintainSnapshots(ctx, writing context.Context) {
 	}
 }
 
-// takeSnapshotIfDue finishes the last snapshot, or takes the next. One whose timestamp has expired is replaced at the recovery point.
-func (a *archiver) takeSnapshotIfDue(ctx, writing context.Context) (isReplaced bool, err error) {
-	m := a.writer.getManifest()
+// takeSnapshotIfDue finishes the last snapshot, or takes the next. One that cannot be finished is replaced at the recovery point.
+func (k *snapshotKeeper) takeSnapshotIfDue(ctx, writing context.Context) error {
+	m := k.writer.getManifest()
 	if last := m.getLastSnapshot(); last.isComplete() {
-		if m.RecoveryPoint.ToTime().Sub(last.Timestamp.ToTime()) < a.SnapshotInterval {
-			return false, nil
+		if m.RecoveryPoint.ToTime().Sub(last.Timestamp.ToTime()) < k.SnapshotInterval {
+			return nil
 		}
-		if err := a.writer.editManifest(writing, (*manifest).addSnapshot); err != nil {
-			return false, err
+		if err := k.writer.editManifest(writing, (*manifest).addSnapshot); err != nil {
+			return err
 		}
 	}
-	err = a.finishLastSnapshot(ctx, writing)
-	if !errors.Is(err, client.ErrHistoryExpired) {
-		return false, err
+	err := k.finishLastSnapshot(ctx, writing)
+	m = k.writer.getManifest()
+	replaced := m.getLastSnapshot()
+	// A replacement at the same timestamp would have the same substore.
+	if !errors.Is(err, errUnusableSnapshot) || replaced.Timestamp == m.RecoveryPoint {
+		return err
 	}
-	a.cluster.ReportWarning(fmt.Errorf("snapshot_timestamp=%d has exceeded the history retention, and is replaced", a.writer.getManifest().getLastSnapshot().Timestamp))
-	if err := a.writer.editManifest(writing, (*manifest).addSnapshot); err != nil {
-		return true, err
+	k.cluster.ReportWarning(fmt.Errorf("snapshot_timestamp=%d is replaced: %w", replaced.Timestamp, err))
+	if stored, err := backup.ReadSummary(ctx, k.store.OpenSubstore(replaced.getName())); err == nil {
+		k.cluster.ReleaseHistory(ctx, uint64(stored.BackupID), stored.SnapshotTimestamp)
+	}
+	k.hasUnusedObjects, k.stalledSince = true, time.Time{}
+	if err := k.writer.editManifest(writing, (*manifest).addSnapshot); err != nil {
+		return err
 	}
 	// The replacement starts at once, because it could expire during the delay of a retry.
-	return true, a.finishLastSnapshot(ctx, writing)
+	return k.finishLastSnapshot(ctx, writing)
 }
 
-func (a *archiver) finishLastSnapshot(ctx, writing context.Context) error {
-	id, err := a.writeSnapshot(ctx, a.writer.getManifest().getLastSnapshot())
-	if err != nil {
+func (k *snapshotKeeper) finishLastSnapshot(ctx, writing context.Context) error {
+	last := k.writer.getManifest().getLastSnapshot()
+	id, err := k.writeSnapshot(ctx, last)
+	switch {
+	case err == nil:
+		k.stalledSince = time.Time{}
+		return k.writer.editManifest(writing, func(m *manifest) { m.getLastSnapshot().BackupID = id })
+	case ctx.Err() == nil && (errors.Is(err, client.ErrHistoryExpired) || backup.IsDamage(err) || k.recordFailure(ctx, last)):
+		return fmt.Errorf("%w: %w", errUnusableSnapshot, err)
+	default:
 		return err
 	}
-	return a.writer.editManifest(writing, func(m *manifest) { m.getLastSnapshot().BackupID = id })
 }
 
-func (a *archiver) writeSnapshot(ctx context.Context, s *snapshot) (backup.ID, error) {
-	substore, options := a.store.OpenSubstore(s.getName()), a.Snapshot
-	// An earlier run may have ended between the snapshot's manifest and the location's.
-	if stored, err := backup.ReadSummary(ctx, substore); err == nil && stored.IsComplete {
-		return stored.BackupID, nil
+// recordFailure reports whether s has gained no file during the resume window. Each attempt renews its hold, so it would retain history for ever.
+func (k *snapshotKeeper) recordFailure(ctx context.Context, s *snapshot) (isStalled bool) {
+	names, _ := k.store.OpenSubstore(s.getName()).ListObjects(ctx) // A failed listing shows no progress.
+	if k.stalledSince.IsZero() || len(names) > k.stalledObjectCount {
+		k.stalledSince, k.stalledObjectCount = time.Now(), len(names)
 	}
-	options.Timestamp = s.Timestamp
-	result, err := backup.Create(ctx, a.cluster, substore, options)
+	return time.Since(k.stalledSince) >= cmp.Or(k.Snapshot.ResumeWindow, backup.DefaultResumeWindow)
+}
+
+func (k *snapshotKeeper) writeSnapshot(ctx context.Context, s *snapshot) (backup.ID, error) {
+	substore, options := k.store.OpenSubstore(s.getName()), k.Snapshot
+	stored, err := backup.ReadSummary(ctx, substore)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	if stored.IsComplete {
+		// An earlier run has ended between the snapshot's manifest and the location's, or the location is a copy that may lack files.
+		_, err := backup.Verify(ctx, substore, k.cluster.Parallelism, k.cluster.OnProgress)
+		return stored.BackupID, err
+	}
+	options.Timestamp, options.Configuration = s.Timestamp, &s.Configuration
+	options.ClockSteps = k.watcher.waitForClockSteps(ctx, s.Timestamp)
+	result, err := backup.Create(ctx, k.cluster, substore, options)
 	return result.BackupID, err
-}
-
-// deleteUnusedObjects lists the substores before it reads the manifest. By rule A4, one that the
-// manifest then lacks is never used again, however long this process is paused.
-func deleteUnusedObjects(ctx context.Context, store objectstore.Store) error {
-	names, err := store.ListObjects(ctx)
-	if err != nil {
-		return err
-	}
-	m, _, err := readManifest(ctx, store)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		name = strings.TrimSuffix(name, "/")
-		runIndex := slices.IndexFunc(m.Runs, func(r run) bool { return r.getName() == name })
-		switch {
-		case runIndex >= 0:
-			err = deleteUnusedSegments(ctx, store.OpenSubstore(name), m, runIndex)
-		case substorePattern.MatchString(name) && !slices.ContainsFunc(m.Snapshots, func(s snapshot) bool { return s.getName() == name }):
-			err = store.DeleteSubstore(ctx, name)
-		}
-		if err != nil {
-			return fmt.Errorf("prune %s: %w", name, err)
-		}
-	}
-	return nil
-}
-
-// deleteUnusedSegments deletes the pruned segments of a run, and those that it wrote but did not publish before its end.
-func deleteUnusedSegments(ctx context.Context, substore objectstore.Store, m *manifest, runIndex int) error {
-	names, err := substore.ListObjects(ctx)
-	if err != nil {
-		return err
-	}
-	return objectstore.DeleteObjects(ctx, substore, slices.DeleteFunc(names, func(name string) bool {
-		var number uint64
-		_, err := fmt.Sscanf(name, segmentNameFormat, &number)
-		return err != nil || (number >= m.getFirstSegment() && m.findRunIndex(number) == runIndex)
-	}))
 }

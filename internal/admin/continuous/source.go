@@ -18,6 +18,8 @@ import (
 // readAheadCount is the number of segments that are fetched and decoded at a time.
 const readAheadCount = 8
 
+var errOtherSnapshot = errors.New("it is not the snapshot that the manifest lists")
+
 // Source reads a continuous backup, which may still be growing. It belongs to one goroutine.
 type Source struct {
 	store    objectstore.Store
@@ -105,6 +107,9 @@ func (s *Source) iterateSegments(ctx context.Context, number uint64, after, thro
 			if err == nil && (next.after > after || next.through <= after || (!isFirst && next.after != after)) {
 				err = fmt.Errorf("segment=%d covers the interval after=%d through=%d, but must continue timestamp=%d", number, next.after, next.through, after)
 			}
+			if err != nil {
+				err = fmt.Errorf("read the changes after timestamp=%d: %w", after, err)
+			}
 			if !yield(next, err) || err != nil {
 				return
 			}
@@ -129,7 +134,7 @@ func (s *Source) verifySegments(ctx context.Context, start *snapshot, through cl
 func (s *Source) verifySnapshot(ctx context.Context, listed *snapshot, part backup.Part, parallelism int, onProgress func(bulk.Progress)) (*backup.Source, error) {
 	verified, err := backup.VerifyPart(ctx, s.store.OpenSubstore(listed.getName()), part, parallelism, onProgress)
 	if err == nil && (verified.BackupID != listed.BackupID || verified.SnapshotTimestamp != listed.Timestamp) {
-		err = fmt.Errorf("it holds %v, expected backup_id=%v snapshot_timestamp=%d", verified.Identity, listed.BackupID, listed.Timestamp)
+		err = fmt.Errorf("%w: it holds %v, expected backup_id=%v snapshot_timestamp=%d", errOtherSnapshot, verified.Identity, listed.BackupID, listed.Timestamp)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", listed.getName(), err)
@@ -152,6 +157,9 @@ func (s *Source) verifyInterval(ctx context.Context, m *manifest, parallelism in
 	if err := m.checkRestorable(m.RecoveryPoint); err != nil {
 		return totals, err
 	}
+	if _, _, err := backup.ReadClockSteps(ctx, s.store); err != nil {
+		return totals, err
+	}
 	for index := range m.Snapshots {
 		start, through := &m.Snapshots[index], m.RecoveryPoint
 		if index+1 < len(m.Snapshots) {
@@ -169,6 +177,18 @@ func (s *Source) verifyInterval(ctx context.Context, m *manifest, parallelism in
 		totals.AddTotals(changeTotals)
 	}
 	return totals, nil
+}
+
+// readClockSteps returns nil unless the last run has stored them, which one of v0.1.1 does not.
+func (s *Source) readClockSteps(ctx context.Context) (*backup.ClockSteps, error) {
+	stored, _, err := backup.ReadClockSteps(ctx, s.store)
+	if err == nil && stored.Steps != nil && stored.WriterID != s.manifest.getLastRun().ID {
+		err = s.refreshManifest(ctx)
+	}
+	if err != nil || stored.WriterID != s.manifest.getLastRun().ID {
+		return nil, err
+	}
+	return stored.Steps, nil
 }
 
 // ReadChanges is client.DB.ReadChanges for all keys on the segments. Both timestamps must be restorable.
