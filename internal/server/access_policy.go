@@ -1,17 +1,23 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/server/auditlog"
 )
+
+// grantsPollInterval applies a changed file, which takes two polls, within a second.
+const grantsPollInterval = 400 * time.Millisecond
 
 // loadPolicy fails for invalid grants and for an --audit-log that cannot be opened. The default
 // log is not opened yet, because a full disk must not keep the node from starting.
@@ -35,23 +41,31 @@ func (s *Server) loadPolicy() error {
 	if s.credentials == nil {
 		return nil
 	}
-	return s.loadGrants()
+	previousGrants, grantsErr := s.readAccessRecord(access.GrantsFile)
+	if err := cmp.Or(grantsErr, s.policy.LoadGrants(s.config.TLSDirectory, previousGrants)); err != nil {
+		return err
+	}
+	s.logGrants()
+	return s.requireRecordedAccessFiles()
 }
 
-func (s *Server) loadGrants() error {
-	hasChanged, err := s.policy.ReloadGrants(s.config.TLSDirectory)
-	if hasChanged {
-		_, nameCount := s.policy.DescribeGrants()
+func (s *Server) logGrants() {
+	if content, nameCount := s.policy.DescribeGrants(); content != "" {
 		s.config.Logger.Info("loaded grants", "name_count", nameCount)
+	} else {
+		s.config.Logger.Info("no grants are in use, so each role applies to all keys")
 	}
-	return err
 }
 
 // reloadGrants follows the grants file until ctx ends.
 func (s *Server) reloadGrants(ctx context.Context) {
 	var loggedFailure string
-	for timers.SleepFor(ctx, certificateReloadInterval) == nil {
-		err := s.loadGrants()
+	for timers.SleepFor(ctx, grantsPollInterval) == nil {
+		hasChanged, err := s.policy.ReloadGrants(s.config.TLSDirectory)
+		if hasChanged {
+			s.logGrants()
+		}
+		s.recordAccessFiles()
 		s.hasInvalidGrants.Store(err != nil)
 		if err == nil {
 			loggedFailure = ""

@@ -9,6 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
@@ -24,13 +25,21 @@ type bulkService struct {
 	server *Server
 }
 
-func (s *bulkService) ListRanges(_ context.Context, request *parakvv1.ListRangesRequest) (*parakvv1.ListRangesResponse, error) {
+func (s *bulkService) ListRanges(ctx context.Context, request *parakvv1.ListRangesRequest) (*parakvv1.ListRangesResponse, error) {
 	d, err := s.server.getDriver()
 	if err != nil {
 		return nil, err
 	}
 	layout, response, byteCount := d.node.GetDirectory(), &parakvv1.ListRangesResponse{}, 0
-	for _, keyRange := range layout.Ranges[layout.FindRangeIndex(request.Start):] {
+	// A boundary that the caller may not read must affect neither the start nor the end of a page.
+	caller, firstIndex := access.GetCaller(ctx), layout.FindRangeIndex(request.Start)
+	for firstIndex > 0 && !caller.MayRead(layout.Ranges[firstIndex].Start) {
+		firstIndex--
+	}
+	for _, keyRange := range layout.Ranges[firstIndex:] {
+		if len(keyRange.Start) > 0 && !caller.MayRead(keyRange.Start) {
+			continue
+		}
 		if byteCount += len(keyRange.Start) + rangeOverheadBytes; byteCount > rangePageBytes {
 			response.NextStart = keyRange.Start
 			break

@@ -104,14 +104,21 @@ func (d dataDirectory) writePeerCache(cluster membership.Cluster) error {
 	return replaceJSONFile(vfs.Default, d.getPeerCachePath(), func(string) membership.Cluster { return cluster })
 }
 
-// replaceJSONFile is atomic and durable. makeContent gets the path of the new file before its renaming.
+// replaceJSONFile is replaceFile for one line of JSON.
 func replaceJSONFile[T any](fileSystem vfs.FS, path string, makeContent func(temporaryPath string) T) error {
+	return replaceFile(fileSystem, path, func(file io.Writer, temporaryPath string) error {
+		return json.NewEncoder(file).Encode(makeContent(temporaryPath))
+	})
+}
+
+// replaceFile is atomic and durable. writeContent gets the new file, and its path before its renaming.
+func replaceFile(fileSystem vfs.FS, path string, writeContent func(file io.Writer, temporaryPath string) error) error {
 	temporaryPath := path + ".new"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(makeContent(temporaryPath)), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeContent(file, temporaryPath), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))

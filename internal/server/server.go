@@ -38,11 +38,12 @@ type Server struct {
 	listener      *net.TCPListener
 	httpListener  *net.TCPListener
 	// credentials is nil without TLS.
-	credentials *certs.Credentials
-	policy      access.Policy
-	metrics     *metrics.Set
-	health      *health.Server
-	frontend    *frontend.Frontend
+	credentials   *certs.Credentials
+	policy        access.Policy
+	accessRecords accessRecords
+	metrics       *metrics.Set
+	health        *health.Server
+	frontend      *frontend.Frontend
 
 	// These are set while a reload keeps the previous files.
 	hasInvalidGrants, hasInvalidCertificates atomic.Bool
@@ -150,16 +151,17 @@ func (s *Server) Run(ctx context.Context) error {
 	defer statusPool.Close()
 	grpcServer := s.newGRPCServer(statusPool)
 	connections := listener.NewConnectionTable(s.config.MaxConnectionCount, s.config.Logger)
-	httpAccess := listener.HTTPAccess{Credentials: s.credentials, Policy: &s.policy, RequiresTLS: s.config.HTTPTLS, IsInsecure: s.config.Insecure}
+	refusals := &listener.RefusalLog{Logger: s.config.Logger}
+	httpAccess := listener.HTTPAccess{Credentials: s.credentials, Policy: &s.policy, Refusals: refusals, RequiresTLS: s.config.HTTPTLS, IsInsecure: s.config.Insecure}
 	httpListener, httpHandler := httpAccess.ProtectHTTP(connections.Track(s.httpListener), listener.AdmitHTTPRequests(s.newHTTPHandler(statusPool)))
 	httpServer := &http.Server{
-		Handler: httpHandler, ConnContext: listener.AttachConnection, ReadHeaderTimeout: listener.PrefaceTimeout,
+		Handler: httpHandler, ConnContext: listener.AttachConnection, ConnState: httpAccess.RecordFailedHandshake, ReadHeaderTimeout: listener.PrefaceTimeout,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
 	splitter := listener.NewPortSplitter(s.listener, connections, map[string]listener.Route{
 		transport.Magic:              {RequiredRole: certs.RoleNode, Serve: s.servePeer},
 		parakvv1.DirectStreamPreface: {RequiredRole: certs.RoleMonitor, IsClient: true, Serve: s.frontend.ServeDirectStream},
-	}, s.credentials, &s.policy, s.config.Logger)
+	}, s.credentials, &s.policy, refusals)
 	// The node outlives ctx, so that it responds to the requests in progress.
 	storeCtx, stopStore := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStore()

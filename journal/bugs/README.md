@@ -341,9 +341,19 @@ The [design decisions](../README.md) have their own index.
 - [A superseded restore wrote into the opened cluster](backup/superseded-restore-writes-into-open-cluster.md)
 - [A writer could commit into a cluster that was closed for a restore](backup/writer-role-writes-during-restore.md)
 
+## Access control
+
+- [Pages of `ListRanges` revealed the boundary keys of others](access/list-ranges-reveals-boundaries.md)
+- [A node started without its grants or revocations](access/node-starts-without-its-access-files.md)
+- [An open transaction committed after its grant was removed](access/open-transaction-outlives-its-grant.md)
+- [Connections that `--http-tls` refused left no audit line](access/refused-https-connections-are-not-audited.md)
+- [Valid revocation lists revoked nothing](access/revocation-lists-that-revoke-nothing.md)
+- [An unquoted prefix that starts with "!" granted all keys](access/yaml-tag-grants-all-keys.md)
+
 ## Operations
 
 - [`transaction cancel` aborted a transaction although the node had refused the action](operations/cancel-ignores-a-refusal.md)
+- [The `grpcurl` example failed, and `init` lacked two documented settings](operations/documented-commands-that-fail.md)
 - [A closed pipe killed a write command](operations/closed-pipe-kills-a-write-command.md)
 - [A command that changed nothing did not supersede a delayed one](operations/command-without-effect-supersedes-nothing.md)
 - [Commands failed behind a load balancer with one failed node](operations/commands-fail-behind-a-load-balancer.md)

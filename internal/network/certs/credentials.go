@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,17 +27,15 @@ type Credentials struct {
 	// nodeHost is empty for a client.
 	nodeHost string
 	// mutex keeps a slow load from replacing a later one.
-	mutex   sync.Mutex
-	current atomic.Pointer[identity]
+	mutex       sync.Mutex
+	current     atomic.Pointer[identity]
+	revocations atomic.Pointer[revocations]
 	// isReloadScheduled is set while the timer of scheduleReload runs.
 	isReloadScheduled atomic.Bool
 }
 
-// identityFiles holds the content of CAFile, CertificateFile, KeyFile and RevocationFile.
-type identityFiles struct {
-	authorities, certificate, key, revocations string
-	hasRevocations                             bool
-}
+// identityFiles holds the content of CAFile, CertificateFile and KeyFile.
+type identityFiles struct{ authorities, certificate, key string }
 
 type identity struct {
 	files         identityFiles
@@ -46,7 +43,6 @@ type identity struct {
 	authorities   []*x509.Certificate
 	authorityPool *x509.CertPool
 	expiresAt     time.Time
-	revokedIDs    map[certificateID]bool
 }
 
 // Load reads a client's identity. An empty directory yields nil, which is plaintext.
@@ -58,6 +54,7 @@ func LoadNode(directory, host string) (*Credentials, error) {
 		return nil, nil
 	}
 	c := &Credentials{directory: directory, nodeHost: host}
+	c.revocations.Store(&revocations{})
 	_, err := c.Reload()
 	for deadline := time.Now().Add(renewalTimeout); errors.Is(err, errKeyPair) && time.Now().Before(deadline); {
 		time.Sleep(renewalPollInterval)
@@ -69,30 +66,41 @@ func LoadNode(directory, host string) (*Credentials, error) {
 	return c, nil
 }
 
-// Reload reads the files again. After an error, such as for a new certificate
-// whose key has not been copied yet, the previous identity stays in use.
+// Reload reads the files again. An invalid file, such as a new certificate whose key has not been
+// copied yet, is an error. Its previous content then stays in use, and the other files still apply.
 func (c *Credentials) Reload() (hasChanged bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	hasNewIdentity, identityErr := c.reloadIdentity()
+	hasNewRevocations, revocationsErr := c.reloadRevocations()
+	if err = errors.Join(identityErr, revocationsErr); err != nil {
+		err = fmt.Errorf("tls_directory=%q: %w", c.directory, err)
+	}
+	return hasNewIdentity || hasNewRevocations, err
+}
+
+func (c *Credentials) reloadIdentity() (hasChanged bool, err error) {
 	authorities, authoritiesErr := readPEMFile(c.directory, CAFile)
 	certificate, certificateErr := readPEMFile(c.directory, CertificateFile)
 	key, keyErr := readPEMFile(c.directory, KeyFile)
-	revocations, revocationsErr := readPEMFile(c.directory, RevocationFile)
-	files := identityFiles{string(authorities), string(certificate), string(key), string(revocations), revocationsErr == nil}
-	previous := c.current.Load()
-	if errors.Is(revocationsErr, os.ErrNotExist) {
-		// A replacement in two steps must not lift the revocations meanwhile.
-		revocationsErr = nil
-		if previous != nil {
-			files.revocations, files.hasRevocations = previous.files.revocations, previous.files.hasRevocations
-		}
+	files := identityFiles{string(authorities), string(certificate), string(key)}
+	hasChanged, parseErr := c.applyIdentity(files)
+	if previous := c.current.Load(); parseErr != nil && previous != nil {
+		// An invalid key pair must not keep a removed CA trusted, nor an invalid CAFile prevent a renewal.
+		hasNewAuthorities, _ := c.applyIdentity(identityFiles{files.authorities, previous.files.certificate, previous.files.key})
+		hasNewPair, _ := c.applyIdentity(identityFiles{c.current.Load().files.authorities, files.certificate, files.key})
+		hasChanged = hasNewAuthorities || hasNewPair
 	}
-	if previous != nil && previous.files == files && revocationsErr == nil {
+	return hasChanged, cmp.Or(authoritiesErr, certificateErr, keyErr, parseErr)
+}
+
+func (c *Credentials) applyIdentity(files identityFiles) (hasChanged bool, err error) {
+	if previous := c.current.Load(); previous != nil && previous.files == files {
 		return false, nil
 	}
-	loaded, parseErr := parseIdentity(files, c.nodeHost)
-	if err := cmp.Or(authoritiesErr, certificateErr, keyErr, revocationsErr, parseErr); err != nil {
-		return false, fmt.Errorf("tls_directory=%q: %w", c.directory, err)
+	loaded, err := parseIdentity(files, c.nodeHost)
+	if err != nil {
+		return false, err
 	}
 	c.current.Store(loaded)
 	return true, nil
@@ -123,11 +131,7 @@ func parseIdentity(files identityFiles, nodeHost string) (*identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
 	}
-	loaded := &identity{files: files, pair: pair, authorities: authorities, authorityPool: options.Roots, expiresAt: findExpiry(verifiedChains[0])}
-	if files.hasRevocations {
-		loaded.revokedIDs, err = parseRevokedIDs([]byte(files.revocations))
-	}
-	return loaded, err
+	return &identity{files: files, pair: pair, authorities: authorities, authorityPool: options.Roots, expiresAt: findExpiry(verifiedChains[0])}, nil
 }
 
 func newPool(certificates []*x509.Certificate) *x509.CertPool {

@@ -36,9 +36,16 @@ const (
 	otherUsersMode  os.FileMode = 0o007
 )
 
-// readPEMFile removes byte order marks, which would hide the block after them.
-func readPEMFile(directory, name string) ([]byte, error) {
-	file, err := os.Open(filepath.Join(directory, name))
+// ReadAccessFile reads a file of an identity's directory. The error is os.ErrNotExist only if the directory has
+// no entry with that name: a symbolic link without a target must not pass for an optional file that is absent.
+func ReadAccessFile(directory, name string) ([]byte, error) {
+	path := filepath.Join(directory, name)
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		if target, linkErr := os.Readlink(path); linkErr == nil {
+			return nil, fmt.Errorf("%s is a symbolic link to target=%q, which does not exist", name, target)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -52,10 +59,17 @@ func readPEMFile(directory, name string) ([]byte, error) {
 		return nil, fmt.Errorf("%s exceeds max_file_bytes=%d", name, maxFileBytes)
 	case (name == KeyFile || name == CAKeyFile) && info.Mode()&otherUsersMode != 0:
 		return nil, fmt.Errorf("%s has mode=%04o, which opens it to every user; change it to %04o", name, info.Mode().Perm(), keyMode)
-	case bytes.Contains(content, []byte("BEGIN ENCRYPTED PRIVATE KEY")) || bytes.Contains(content, []byte("Proc-Type: 4,ENCRYPTED")):
+	}
+	return content, nil
+}
+
+// readPEMFile removes byte order marks, which would hide the block after them.
+func readPEMFile(directory, name string) ([]byte, error) {
+	content, err := ReadAccessFile(directory, name)
+	if bytes.Contains(content, []byte("BEGIN ENCRYPTED PRIVATE KEY")) || bytes.Contains(content, []byte("Proc-Type: 4,ENCRYPTED")) {
 		return nil, fmt.Errorf("%s has an encrypted key; remove its passphrase", name)
 	}
-	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), nil
+	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), err
 }
 
 func parseCertificates(name string, content []byte) ([]*x509.Certificate, error) {

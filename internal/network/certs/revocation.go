@@ -1,7 +1,6 @@
 package certs
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
@@ -15,33 +14,53 @@ import (
 	"time"
 )
 
-const revocationBlock = "X509 CRL"
-
-// certificateID is unique among the certificates of all CAs.
+// certificateID is unique among the certificates of all CAs. issuer is a result of normalizeName.
 type certificateID struct{ issuer, serial string }
 
 func getCertificateID(certificate *x509.Certificate) certificateID {
-	return certificateID{string(certificate.RawIssuer), FormatSerial(certificate.SerialNumber)}
+	return certificateID{normalizeName(certificate.Issuer), FormatSerial(certificate.SerialNumber)}
 }
 
 // FormatSerial returns a serial number as `openssl x509 -serial` prints it.
 func FormatSerial(serial *big.Int) string { return fmt.Sprintf("%X", serial.Bytes()) }
 
-// parseRevocationLists checks no signature, because whoever can write RevocationFile can also replace
-// CAFile. It checks no date either, because an outdated list must still revoke.
-func parseRevocationLists(content []byte) ([]*x509.RevocationList, error) {
-	return parseBlocks(RevocationFile, content, revocationBlock, "revocation_list", x509.ParseRevocationList)
+// revocations is immutable. content is the latest valid RevocationFile, or empty.
+type revocations struct {
+	content         string
+	serialsByIssuer map[string]map[string]bool
 }
 
-func parseRevokedIDs(content []byte) (map[certificateID]bool, error) {
+// reloadRevocations keeps the list of each issuer that the file lacks. Neither a replacement in two
+// steps, nor a copy that has reached only the first of several lists, may lift a revocation meanwhile.
+func (c *Credentials) reloadRevocations() (hasChanged bool, err error) {
+	previous := c.revocations.Load()
+	content, err := readPEMFile(c.directory, RevocationFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil || (len(content) > 0 && string(content) == previous.content) {
+		return false, err
+	}
 	lists, err := parseRevocationLists(content)
-	revokedIDs := map[certificateID]bool{}
+	if err != nil {
+		return false, err
+	}
+	serialsByIssuer := map[string]map[string]bool{}
 	for _, list := range lists {
-		for _, entry := range list.RevokedCertificateEntries {
-			revokedIDs[certificateID{string(list.RawIssuer), FormatSerial(entry.SerialNumber)}] = true
+		if serialsByIssuer[list.issuer] == nil {
+			serialsByIssuer[list.issuer] = map[string]bool{}
+		}
+		for _, entry := range list.entries {
+			serialsByIssuer[list.issuer][FormatSerial(entry.SerialNumber)] = true
 		}
 	}
-	return revokedIDs, err
+	for issuer, serials := range previous.serialsByIssuer {
+		if serialsByIssuer[issuer] == nil {
+			serialsByIssuer[issuer] = serials
+		}
+	}
+	c.revocations.Store(&revocations{string(content), serialsByIssuer})
+	return true, nil
 }
 
 // newRevocationCheck returns a function that fails once the current RevocationFile lists a certificate of chain.
@@ -54,9 +73,9 @@ func (c *Credentials) newRevocationCheck(chain []*x509.Certificate) func() error
 		if c == nil {
 			return nil
 		}
-		revokedIDs := c.current.Load().revokedIDs
+		serialsByIssuer := c.revocations.Load().serialsByIssuer
 		for index, id := range ids {
-			if revokedIDs[id] {
+			if serialsByIssuer[id.issuer][id.serial] {
 				return fmt.Errorf("the certificate of subject=%q with serial=%s is revoked in %s", chain[index].Subject, id.serial, RevocationFile)
 			}
 		}
@@ -70,7 +89,7 @@ func (c *Credentials) CheckOwnRevocation() error {
 }
 
 // GetRevocationFile returns the content of RevocationFile, or the empty string if there is none.
-func (c *Credentials) GetRevocationFile() string { return c.current.Load().files.revocations }
+func (c *Credentials) GetRevocationFile() string { return c.revocations.Load().content }
 
 // ReadSerial returns the serial number of the first certificate in a PEM file. The CA must have signed it.
 func (a *Authority) ReadSerial(path string) (*big.Int, error) {
@@ -93,7 +112,7 @@ func (a *Authority) ReadSerial(path string) (*big.Int, error) {
 // RevokeCertificate adds serial to the CA's list in its RevocationFile, and keeps the lists of other CAs there.
 // It returns the number of the CA's revoked certificates. The caller excludes concurrent calls.
 func (a *Authority) RevokeCertificate(serial *big.Int) (revokedCount int, err error) {
-	var lists []*x509.RevocationList
+	var lists []revocationList
 	content, err := readPEMFile(a.directory, RevocationFile)
 	if err == nil {
 		lists, err = parseRevocationLists(content)
@@ -104,14 +123,12 @@ func (a *Authority) RevokeCertificate(serial *big.Int) (revokedCount int, err er
 	var output []byte
 	template := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: time.Now().Add(-backdating), NextUpdate: a.Certificate.NotAfter}
 	for _, list := range lists {
-		if !bytes.Equal(list.RawIssuer, a.Certificate.RawSubject) {
-			output = append(output, pem.EncodeToMemory(&pem.Block{Type: revocationBlock, Bytes: list.Raw})...)
+		if list.issuer != normalizeName(a.Certificate.Subject) {
+			output = append(output, pem.EncodeToMemory(&pem.Block{Type: revocationBlock, Bytes: list.encoded})...)
 			continue
 		}
-		template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, list.RevokedCertificateEntries...)
-		if list.Number != nil {
-			template.Number.Add(template.Number, list.Number)
-		}
+		template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, list.entries...)
+		template.Number.Add(template.Number, list.number)
 	}
 	if !slices.ContainsFunc(template.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool { return entry.SerialNumber.Cmp(serial) == 0 }) {
 		template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: time.Now()})

@@ -67,8 +67,8 @@ func (c *Caller) denyAction(action, format string, arguments ...any) *parakvv1.E
 
 var emptyGrant Grant
 
-// getGrant returns the caller's current grant, or nil if only its role limits it.
-func (c *Caller) getGrant() *Grant {
+// GetGrant returns the caller's current grant, or nil if only its role limits it. The pointer changes only with the keys.
+func (c *Caller) GetGrant() *Grant {
 	if c.Role >= certs.RoleAdmin {
 		return nil
 	}

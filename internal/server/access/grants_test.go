@@ -11,7 +11,7 @@ import (
 
 func TestPrefixesKeepTheirText(t *testing.T) {
 	const content = "\ufeff# A comment.\r\n007:\r\n  read: [010, 1e3, no, \"null\", konto/ü, !!binary /wA=]\r\n  write:\r\n    - &shared 2024-01-01\r\nother: {read: [*shared]}\r\nnothing:\r\n"
-	grants, err := parseGrants([]byte(content))
+	grants, err := parseGrants([]byte(content), nil)
 	testcheck.RequireNoError(t, err)
 	for key, isExpected := range map[string]bool{
 		"010x": true, "1e3": true, "no": true, "null": true, "konto/ü1": true, "\xff\x00": true, "2024-01-01/": true, "8": false, "1000": false, "false": false, "\xff": false,
@@ -34,11 +34,21 @@ func TestInvalidGrantsNameTheirCause(t *testing.T) {
 		"a: {read: x}":                       "line 1",
 		"a: {read: [[x]]}":                   "line 1",
 		"a:\n  read:\n    -\n":               "line 3: the prefix is null",
+		"a:\n  read:\n    - !lock/\n":        "line 3: \"!\" starts a YAML tag",
+		"a:\n  read:\n    - ! b/\n":          "line 3: \"!\" starts a YAML tag",
+		"a: {read: [!not b/]}":               "starts a YAML tag",
+		"!not a: {read: [b/]}":               "starts a YAML tag",
+		"a:\n  read:\n    - !!binary\n":      "the prefix is empty",
+		"a:\n  read:\n    - !!str\n":         "the prefix is empty",
+		"a:\n  read:\n    - >\n":             "the prefix is empty",
+		"a:\n  read:\n    - |\n      b/\n":   "start a YAML block",
+		"a:\n  read:\n    - &x lock/\n":      "anchor that nothing refers to",
+		"a:\n  read:\n    - user #1/\n":      "is a YAML comment",
 		"a: {write: [~]}":                    "the prefix is null",
 		"a: {read: [x]}\na: {read: [y]}":     "already defined",
 		"a: {read: [x]}\n---\nb: {read: []}": "more than one YAML document",
 	} {
-		if _, err := parseGrants([]byte(content)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := parseGrants([]byte(content), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content=%q has error=%v, expected %q", content, err, expected)
 		}
 	}
@@ -57,10 +67,11 @@ func TestInvalidOrMissingFileKeepsTheGrants(t *testing.T) {
 		{func() error { return nil }, false, ""},
 		{func() error { return os.WriteFile(path, []byte(valid), 0o600) }, false, valid},
 		{func() error { return os.WriteFile(path, nil, 0o600) }, true, valid},
-		{func() error { return os.WriteFile(path, []byte("{}"+strings.Repeat(" ", maxGrantsFileBytes)), 0o600) }, true, valid},
+		{func() error { return os.WriteFile(path, []byte("{}"+strings.Repeat(" ", 1<<20)), 0o600) }, true, valid},
 		{func() error { return os.Remove(path) }, true, valid},
 	} {
 		testcheck.RequireNoError(t, step.change())
+		_, _ = policy.ReloadGrants(directory) // A change takes two polls.
 		_, err := policy.ReloadGrants(directory)
 		if content, _ := policy.DescribeGrants(); (err != nil) != step.isError || content != step.expectedContent {
 			t.Fatalf("content=%q error=%v, expected content=%q is_error=%t", content, err, step.expectedContent, step.isError)

@@ -3,18 +3,17 @@ package access
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/server/auditlog"
 )
 
 // GrantsFile is the optional file of grants in a node's TLS directory.
 const GrantsFile = "grants.yaml"
-
-const maxGrantsFileBytes = 1 << 20
 
 // Policy is the state that all callers of a node share. The zero value limits no key and records nothing.
 type Policy struct {
@@ -24,6 +23,8 @@ type Policy struct {
 	// current is nil until a GrantsFile was loaded.
 	current     atomic.Pointer[loadedGrants]
 	denialCount atomic.Uint64
+	// polledContent is what the previous call of ReloadGrants has read.
+	polledContent string
 }
 
 type loadedGrants struct {
@@ -31,32 +32,62 @@ type loadedGrants struct {
 	byName  map[string]*Grant
 }
 
-// ReloadGrants reads the GrantsFile of directory. After an error, the previous grants stay in use. A file that
-// disappears is an error too, because a replacement in two steps would otherwise open all keys meanwhile.
-func (p *Policy) ReloadGrants(directory string) (hasChanged bool, err error) {
-	path, previous := filepath.Join(directory, GrantsFile), p.current.Load()
-	file, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) && previous == nil {
-		return false, nil
+// LoadGrants reads the GrantsFile of directory, if there is one, before the node serves. previousContent
+// is the file that the node's previous run had loaded, or empty.
+func (p *Policy) LoadGrants(directory, previousContent string) error {
+	content, err := certs.ReadAccessFile(directory, GrantsFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return checkMisnamedGrants(directory)
 	} else if err != nil {
-		return false, err
+		return fmt.Errorf("tls_directory=%q: %w", directory, err)
 	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxGrantsFileBytes+1))
-	switch {
-	case err != nil:
-		return false, err
-	case len(content) > maxGrantsFileBytes:
-		return false, fmt.Errorf("%s exceeds max_file_bytes=%d", path, maxGrantsFileBytes)
-	case previous != nil && previous.content == string(content):
+	previous, _ := parseGrants([]byte(previousContent), nil) // An error comes with nil.
+	return p.applyGrants(directory, content, previous)
+}
+
+// ReloadGrants loads the GrantsFile of directory once two consecutive calls have read the same content, so that a
+// copy in progress denies nothing. After an error, the previous grants stay in use. A file that disappears is an
+// error too, because a replacement in two steps would otherwise open all keys meanwhile. One goroutine may call it.
+func (p *Policy) ReloadGrants(directory string) (hasChanged bool, err error) {
+	previous := p.current.Load()
+	content, err := certs.ReadAccessFile(directory, GrantsFile)
+	if errors.Is(err, os.ErrNotExist) && previous == nil {
+		return false, checkMisnamedGrants(directory)
+	} else if err != nil {
+		return false, fmt.Errorf("tls_directory=%q: %w", directory, err)
+	}
+	isStable := p.polledContent == string(content)
+	p.polledContent = string(content)
+	if !isStable || (previous != nil && previous.content == string(content)) {
 		return false, nil
 	}
-	byName, err := parseGrants(content)
+	var previousGrants map[string]*Grant
+	if previous != nil {
+		previousGrants = previous.byName
+	}
+	err = p.applyGrants(directory, content, previousGrants)
+	return err == nil, err
+}
+
+func (p *Policy) applyGrants(directory string, content []byte, previous map[string]*Grant) error {
+	byName, err := parseGrants(content, previous)
 	if err != nil {
-		return false, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", filepath.Join(directory, GrantsFile), err)
 	}
 	p.current.Store(&loadedGrants{content: string(content), byName: byName})
-	return true, nil
+	return nil
+}
+
+// checkMisnamedGrants fails if directory, which has no GrantsFile, has a file that was meant as one.
+func checkMisnamedGrants(directory string) error {
+	entries, _ := os.ReadDir(directory) // A node needs no permission to list its directory.
+	for _, entry := range entries {
+		name := strings.TrimSuffix(strings.ToLower(entry.Name()), ".txt")
+		if entry.Name() != GrantsFile && (name == GrantsFile || name == "grants.yml") {
+			return fmt.Errorf("tls_directory=%q has %s, but a node reads only %s; rename it", directory, entry.Name(), GrantsFile)
+		}
+	}
+	return nil
 }
 
 // DescribeGrants returns the content of the loaded GrantsFile, which is empty if there is none, and the number of its names.

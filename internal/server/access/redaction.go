@@ -12,12 +12,15 @@ import (
 
 const hiddenStallCause = "a group makes no progress; a certificate that may read all keys gets the cause"
 
+// MayRead reports whether the caller's grant includes key.
+func (c *Caller) MayRead(key []byte) bool {
+	grant := c.GetGrant()
+	return grant == nil || grant.readable.Contains(key)
+}
+
 // RedactError returns failure, or a copy without its key and message if the caller may not read that key.
 func (c *Caller) RedactError(failure *parakvv1.Error) *parakvv1.Error {
-	if len(failure.GetKey()) == 0 {
-		return failure
-	}
-	if grant := c.getGrant(); grant == nil || grant.readable.Contains(failure.Key) {
+	if len(failure.GetKey()) == 0 || c.MayRead(failure.Key) {
 		return failure
 	}
 	redacted := proto.CloneOf(failure)
@@ -31,7 +34,7 @@ func (c *Caller) RedactError(failure *parakvv1.Error) *parakvv1.Error {
 // redactResponse returns what the caller may see of the response of a service other than KeyValue.
 // The request has passed authorizeMessage. It never changes response, whose memory the node may share.
 func (c *Caller) redactResponse(response any) any {
-	grant := c.getGrant()
+	grant := c.GetGrant()
 	if grant == nil || grant.readable.Covers(kv.Span{}) {
 		return response
 	}
@@ -54,28 +57,12 @@ func (c *Caller) redactResponse(response any) any {
 		response.Rules = slices.DeleteFunc(response.Rules, func(rule *parakvv1.ExpiryRule) bool { return !grant.readable.Overlaps(kv.MakePrefixSpan(rule.Prefix)) })
 		return response
 	case *parakvv1.ListRangesResponse:
-		return redactRanges(response, grant.readable)
+		return response // The service applies MayRead before it divides the ranges into pages.
 	default:
 		redacted := proto.Clone(response.(proto.Message))
 		clearBytesFields(redacted.ProtoReflect())
 		return redacted
 	}
-}
-
-// redactRanges keeps the first range and those that start at a readable key. The next page starts at one too.
-func redactRanges(page *parakvv1.ListRangesResponse, readable kv.SpanSet) *parakvv1.ListRangesResponse {
-	redacted := &parakvv1.ListRangesResponse{}
-	for _, keyRange := range page.Ranges {
-		if len(keyRange.Start) == 0 || readable.Contains(keyRange.Start) {
-			redacted.Ranges = append(redacted.Ranges, keyRange)
-		}
-	}
-	if len(page.NextStart) > 0 {
-		if remaining, _ := readable.Partition([]kv.Span{{Start: page.NextStart}}); len(remaining) > 0 {
-			redacted.NextStart = remaining[0].Start
-		}
-	}
-	return redacted
 }
 
 // clearBytesFields removes all keys and transaction IDs, because the API uses bytes for nothing else but

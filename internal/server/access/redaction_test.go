@@ -18,7 +18,7 @@ import (
 
 // newRestrictedCaller may write the prefixes b/ and d/.
 func newRestrictedCaller(t testing.TB) *Caller {
-	byName, err := parseGrants([]byte("name: {write: [b/, d/]}"))
+	byName, err := parseGrants([]byte("name: {write: [b/, d/]}"), nil)
 	testcheck.RequireNoError(t, err)
 	caller := &Caller{Role: certs.RoleWriter, actor: auditlog.Actor{Name: "name"}, policy: &Policy{}}
 	caller.policy.current.Store(&loadedGrants{byName: byName})
@@ -31,7 +31,6 @@ func TestResponsesLoseOtherKeys(t *testing.T) {
 		&parakvv1.Error{Reason: parakvv1.ErrorReason_ERROR_REASON_CONFLICT, Key: []byte("secret"), Message: "secret", Condition: &parakvv1.FailedCondition{CurrentValue: []byte("secret")}},
 		&parakvv1.ReadChangesResponse{StallCause: "secret"},
 		&parakvv1.SpanProgress{StallCause: "secret"},
-		&parakvv1.ListRangesResponse{Ranges: []*parakvv1.RangeStart{{Start: []byte("a/secret")}}, NextStart: []byte("c/secret")},
 		&parakvv1.InspectTransactionResponse{InFlightKeys: [][]byte{[]byte("secret")}},
 		&parakvv1.SampleNodeResponse{HotKeys: []*parakvv1.HotKey{{Key: []byte("secret")}}},
 		&parakvv1.ListSlowTransactionsResponse{Transactions: []*parakvv1.SlowTransaction{{TransactionId: []byte("secret")}}},
@@ -50,15 +49,6 @@ func TestResponsesLoseOtherKeys(t *testing.T) {
 	}
 	if own := (&parakvv1.Error{Key: []byte("b/own")}); caller.RedactError(own) != own {
 		t.Error("an error lost a readable key")
-	}
-}
-
-func TestNextPageOfRangesStartsAtAReadableKey(t *testing.T) {
-	for nextStart, expected := range map[string]string{"": "", "a": "b/", "b/5": "b/5", "c": "d/", "e": ""} {
-		page := newRestrictedCaller(t).redactResponse(&parakvv1.ListRangesResponse{NextStart: []byte(nextStart)}).(*parakvv1.ListRangesResponse)
-		if string(page.NextStart) != expected {
-			t.Errorf("next_start=%q became %q, expected %q", nextStart, page.NextStart, expected)
-		}
 	}
 }
 

@@ -14,7 +14,7 @@ func (c *Caller) AuthorizeRequest(request *parakvv1.Request) *parakvv1.Error {
 	if failure := c.CheckRole(required, action); failure != nil {
 		return failure
 	}
-	grant := c.getGrant()
+	grant := c.GetGrant()
 	if grant == nil {
 		return nil
 	}
@@ -23,6 +23,15 @@ func (c *Caller) AuthorizeRequest(request *parakvv1.Request) *parakvv1.Error {
 	return cmp.Or(
 		check.checkOperations(request.GetCommitBatch().GetOperations()), check.checkOperations(step.GetOperations()),
 		check.checkGet(cmp.Or(request.GetGet(), step.GetGet())), check.checkScan(cmp.Or(request.GetScan(), step.GetScan())))
+}
+
+// AuthorizeCommit refuses a commit step unless the caller still has initialGrant, the result of GetGrant before the
+// transaction's first step. The step does not repeat the keys of the earlier ones, so a retry must present them again.
+func (c *Caller) AuthorizeCommit(step *parakvv1.TransactionStep, initialGrant *Grant) *parakvv1.Error {
+	if step.GetCommit() == nil || c.GetGrant() == initialGrant {
+		return nil
+	}
+	return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_CONFLICT, "the grants of name=%q changed during the transaction; repeat it", c.actor.Name)
 }
 
 func classifyRequest(request *parakvv1.Request) (required certs.Role, action string) {
@@ -113,7 +122,7 @@ func convertSpan(span *parakvv1.Span) kv.Span {
 // authorizeMessage checks the keys in the request of a service other than KeyValue. Only these two
 // requests select rows without the admin role.
 func (c *Caller) authorizeMessage(method string, request any) *parakvv1.Error {
-	grant := c.getGrant()
+	grant := c.GetGrant()
 	if grant == nil {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 )
 
 const maxOpenTransactionCount = 1 << 15
@@ -14,12 +15,17 @@ const maxOpenTransactionCount = 1 << 15
 // transactions that it began.
 var lastStreamID atomic.Uint64
 
-// openTransactions has the deadline of each transaction that a stream began and has
-// not ended, by its ID. Deadlines are in microseconds of cluster time.
-type openTransactions map[string]uint64
+// openTransactions has each transaction that a stream began and has not ended, by its ID.
+type openTransactions map[string]openTransaction
+
+type openTransaction struct {
+	// deadline is in microseconds of cluster time.
+	deadline     uint64
+	initialGrant *access.Grant
+}
 
 // addTransaction returns an error if id is malformed or the stream is at its limit.
-func (o openTransactions) addTransaction(id []byte, readClusterTime func() hlc.Timestamp) *parakvv1.Error {
+func (o openTransactions) addTransaction(id []byte, grant *access.Grant, readClusterTime func() hlc.Timestamp) *parakvv1.Error {
 	decoded, err := parakvv1.DecodeTransactionID(id)
 	if err != nil {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, "%v", err)
@@ -30,11 +36,11 @@ func (o openTransactions) addTransaction(id []byte, readClusterTime func() hlc.T
 	if len(o) >= maxOpenTransactionCount {
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has max_open_transaction_count=%d open transactions", len(o))
 	}
-	o[string(id)] = decoded.DeadlineMicroseconds
+	o[string(id)] = openTransaction{decoded.DeadlineMicroseconds, grant}
 	return nil
 }
 
 // removeExpired is needed because the node ends an abandoned transaction without a response on the stream.
 func (o openTransactions) removeExpired(now hlc.Timestamp) {
-	maps.DeleteFunc(o, func(_ string, deadline uint64) bool { return deadline < now.Microseconds() })
+	maps.DeleteFunc(o, func(_ string, open openTransaction) bool { return open.deadline < now.Microseconds() })
 }

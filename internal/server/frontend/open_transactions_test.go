@@ -11,7 +11,7 @@ func TestOpenTransactionsAreLimitedUntilTheirDeadlinesPass(t *testing.T) {
 	transactions, now := openTransactions{}, uint64(0)
 	addTransaction := func(nonce int) *parakvv1.Error {
 		id := parakvv1.TransactionID{DeadlineMicroseconds: now + 10, Nonce: uint64(nonce)}
-		return transactions.addTransaction(id.Encode(), func() hlc.Timestamp { return hlc.MakeTimestamp(now, 1) })
+		return transactions.addTransaction(id.Encode(), nil, func() hlc.Timestamp { return hlc.MakeTimestamp(now, 1) })
 	}
 	for nonce := range maxOpenTransactionCount {
 		if failure := addTransaction(nonce); failure != nil {

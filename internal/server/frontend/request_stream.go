@@ -245,6 +245,7 @@ func (r *requestStream) acceptRequests(requests []*streamRequest, mayWait bool) 
 
 // admitRequest requires mutex. It returns the rejection of request, or nil.
 func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error {
+	grant := r.caller.GetGrant()
 	switch step, denial := request.GetStep(), r.caller.AuthorizeRequest(request); {
 	case denial != nil:
 		return denial
@@ -253,8 +254,11 @@ func (r *requestStream) admitRequest(request *parakvv1.Request) *parakvv1.Error 
 	case len(r.transactions) > 0 && r.exceedsActiveLimits(1) && !node.ReleasesLocks(request):
 		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the stream has too many unanswered requests: request_count=%d request_bytes=%d", r.activeRequestCount, r.activeRequestBytes)
 	case step.GetBegin() != nil:
-		return r.transactions.addTransaction(step.TransactionId, r.backend.node.ReadClusterTime)
+		return r.transactions.addTransaction(step.TransactionId, grant, r.backend.node.ReadClusterTime)
 	default:
+		if open, found := r.transactions[string(step.GetTransactionId())]; found {
+			return r.caller.AuthorizeCommit(step, open.initialGrant)
+		}
 		return nil
 	}
 }

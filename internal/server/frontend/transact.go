@@ -9,6 +9,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/access"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -47,10 +48,13 @@ func (s *keyValueService) Transact(stream parakvv1.KeyValue_TransactServer) erro
 	input := getUpload(stream.Context())
 	defer context.AfterFunc(input.refusal, func() { b.abortTransaction(transactionID, input.limiter.newRefusal()) })()
 
+	caller := access.GetCaller(stream.Context())
+	initialGrant := caller.GetGrant()
 	reader := s.startStepReader(stream, counter)
 	for reportedID, stepCount := transactionID, 1; ; reportedID = nil {
 		step.TransactionId = transactionID
 		isFinal, submittedNumber := isFinalStep(step), step.StepNumber
+		rejection = cmp.Or(rejection, caller.AuthorizeCommit(step, initialGrant))
 		response, err := b.executeRequest(stream.Context(), &node.Submission{Request: &parakvv1.Request{Body: &parakvv1.Request_Step{Step: step}}, Rejection: rejection})
 		// Like any pipelined write, a merged one is acknowledged even if it failed.
 		// The last of the steps reports the failure.

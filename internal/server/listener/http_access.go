@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
@@ -21,6 +22,7 @@ type HTTPAccess struct {
 	// Credentials is nil without TLS.
 	Credentials *certs.Credentials
 	Policy      *access.Policy
+	Refusals    *RefusalLog
 	// RequiresTLS is --http-tls, and IsInsecure is --insecure.
 	RequiresTLS, IsInsecure bool
 }
@@ -37,7 +39,20 @@ func (a HTTPAccess) ProtectHTTP(listener net.Listener, handler http.Handler) (ne
 	case a.IsInsecure:
 		return listener, handler
 	default:
-		return listener, guardHandler(handler, checkLoopbackHost)
+		return listener, guardHandler(handler, a.checkLoopbackHost)
+	}
+}
+
+// RecordFailedHandshake is the ConnState of the http.Server.
+func (a HTTPAccess) RecordFailedHandshake(connection net.Conn, state http.ConnState) {
+	secured, isTLS := connection.(*tls.Conn)
+	if !isTLS || state != http.StateClosed {
+		return
+	}
+	// A repeated handshake returns the result of the first. A browser opens connections that it never uses.
+	if err := secured.Handshake(); err != nil && !isDisconnection(err) && !errors.Is(err, os.ErrDeadlineExceeded) {
+		a.Policy.RecordRefusedConnection(connection.RemoteAddr().String(), err)
+		a.Refusals.logRefusal(connection.RemoteAddr().String(), err)
 	}
 }
 
@@ -81,9 +96,11 @@ func (a HTTPAccess) checkMonitorPath(request *http.Request) error {
 
 // checkLoopbackHost keeps a web page, whose own DNS name may resolve to loopback,
 // from reading the response through an operator's browser.
-func checkLoopbackHost(request *http.Request) error {
+func (a HTTPAccess) checkLoopbackHost(request *http.Request) error {
 	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
-		return fmt.Errorf("host=%q must be localhost or an IP address, because the node has no --http-tls", host)
+		err := fmt.Errorf("host=%.200q must be localhost or an IP address, because the node has no --http-tls", host)
+		a.Policy.RecordRefusedConnection(request.RemoteAddr, err)
+		return err
 	}
 	return nil
 }

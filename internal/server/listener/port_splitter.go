@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"maps"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,20 +51,16 @@ type PortSplitter struct {
 	// credentials is nil without TLS.
 	credentials *certs.Credentials
 	policy      *access.Policy
-	logger      *slog.Logger
+	refusals    *RefusalLog
 	accepted    chan net.Conn
 	closed      chan struct{}
 	closeOnce   sync.Once
-
-	// unloggedRejectionCount counts the rejections since the last one in the log.
-	unloggedRejectionCount atomic.Int64
-	isLogPaused            atomic.Bool
 }
 
 // NewPortSplitter returns the listener of the connections of socket that match none of routes.
-func NewPortSplitter(socket *net.TCPListener, table *ConnectionTable, routes map[string]Route, credentials *certs.Credentials, policy *access.Policy, logger *slog.Logger) *PortSplitter {
+func NewPortSplitter(socket *net.TCPListener, table *ConnectionTable, routes map[string]Route, credentials *certs.Credentials, policy *access.Policy, refusals *RefusalLog) *PortSplitter {
 	return &PortSplitter{
-		socket: trackedListener{socket, table}, routes: routes, credentials: credentials, policy: policy, logger: logger,
+		socket: trackedListener{socket, table}, routes: routes, credentials: credentials, policy: policy, refusals: refusals,
 		accepted: make(chan net.Conn), closed: make(chan struct{}),
 	}
 }
@@ -79,7 +73,7 @@ func (p *PortSplitter) AcceptConnections() {
 			return
 		}
 		if err != nil {
-			p.logger.Warn("accept failed", "error", err)
+			p.refusals.Logger.Warn("accept failed", "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
@@ -158,12 +152,7 @@ func (p *PortSplitter) rejectConnection(socket *trackedConnection, cause error) 
 	if isDisconnection(cause) {
 		return
 	}
-	if p.isLogPaused.Swap(true) {
-		p.unloggedRejectionCount.Add(1)
-	} else {
-		p.logger.Warn("refused a connection", "remote_address", socket.RemoteAddr(), "error", cause, "unlogged_count", p.unloggedRejectionCount.Swap(0))
-		time.AfterFunc(rejectionLogInterval, func() { p.isLogPaused.Store(false) })
-	}
+	p.refusals.logRefusal(socket.RemoteAddr().String(), cause)
 	if socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.CopyN(io.Discard, socket, maxLingerBytes)
 	}
