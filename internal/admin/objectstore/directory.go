@@ -9,19 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sys/unix"
-
-	"github.com/lemonfield-pay/parakv/internal/base/timers"
-)
-
-const (
-	// lockFileName is an empty file, because NFS shares no lock of a directory between machines.
-	lockFileName     = ".lock"
-	lockPollInterval = time.Millisecond
-	lockTimeout      = time.Minute
 )
 
 // Directory is a Store with one file per object. Its value is the path, which the first write creates.
@@ -87,26 +78,39 @@ func (d Directory) PutObject(ctx context.Context, name string, content []byte, e
 	if err := createDirectory(string(d)); err != nil {
 		return Absent, err
 	}
+	// The timeout doubles, so that the writers on a slow file system stop fencing each other.
+	for lockTimeout := initialLockTimeout; ; lockTimeout *= 2 {
+		temporaryPath, err := d.writeTemporaryFile(name, content)
+		if err != nil {
+			return Absent, err
+		}
+		err = d.renameIfUnchanged(ctx, temporaryPath, name, expected, lockTimeout)
+		if err == nil {
+			return formatVersion(xxhash.Sum64(content)), syncDirectory(string(d))
+		}
+		if !errors.Is(err, errFenced) || lockTimeout > maxLockTimeout {
+			return Absent, errors.Join(err, d.DeleteObject(ctx, filepath.Base(temporaryPath)))
+		}
+	}
+}
+
+func (d Directory) writeTemporaryFile(name string, content []byte) (path string, err error) {
 	file, err := os.CreateTemp(string(d), name+".*"+TemporarySuffix)
 	if err != nil {
-		return Absent, err
+		return "", err
 	}
 	_, err = file.Write(content)
 	if err == nil {
 		err = file.Sync()
 	}
-	err = errors.Join(err, file.Close())
-	if err == nil {
-		err = d.renameIfUnchanged(ctx, file.Name(), name, expected)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return "", errors.Join(err, os.Remove(file.Name()))
 	}
-	if err != nil {
-		return Absent, errors.Join(err, d.DeleteObject(ctx, filepath.Base(file.Name())))
-	}
-	return formatVersion(xxhash.Sum64(content)), syncDirectory(string(d))
+	return file.Name(), nil
 }
 
-func (d Directory) renameIfUnchanged(ctx context.Context, temporaryPath, name string, expected Version) error {
-	lock, err := d.acquireLock(ctx)
+func (d Directory) renameIfUnchanged(ctx context.Context, temporaryPath, name string, expected Version, lockTimeout time.Duration) error {
+	lock, err := d.acquireLock(ctx, filepath.Base(temporaryPath), lockTimeout)
 	if err != nil {
 		return err
 	}
@@ -118,30 +122,11 @@ func (d Directory) renameIfUnchanged(ctx context.Context, temporaryPath, name st
 	if current != expected {
 		return fmt.Errorf("write object=%s: %w", name, ErrConflict)
 	}
-	return os.Rename(temporaryPath, d.getPath(name))
-}
-
-// acquireLock excludes the other writers until the result is closed.
-func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
-	file, err := os.OpenFile(d.getPath(lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
+	err = os.Rename(temporaryPath, d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("write object=%s: %w", name, errFenced)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, lockTimeout, fmt.Errorf("another process has held it for timeout=%v", lockTimeout))
-	defer cancel()
-	for {
-		err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-		if err == nil {
-			return file, nil
-		}
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			if timers.SleepFor(ctx, lockPollInterval) == nil {
-				continue
-			}
-			err = context.Cause(ctx)
-		}
-		return nil, errors.Join(fmt.Errorf("lock path=%q: %w", file.Name(), err), file.Close())
-	}
+	return err
 }
 
 // createDirectory makes each new directory of path durable.
@@ -175,7 +160,7 @@ func (d Directory) ListObjects(context.Context) (names []string, err error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if entry.Name() != lockFileName {
+		if !strings.HasPrefix(entry.Name(), lockFileName) {
 			names = append(names, entry.Name())
 		}
 	}

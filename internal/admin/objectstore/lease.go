@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,7 +39,9 @@ type Lease struct {
 	holderID string
 	version  Version
 	cancel   context.CancelCauseFunc
-	// renewals owns version until it has ended.
+	// renewedAt is the start of the latest successful renewal.
+	renewedAt time.Time
+	// renewals owns version and renewedAt until it has ended.
 	renewals sync.WaitGroup
 }
 
@@ -56,6 +59,9 @@ func AcquireLease(ctx context.Context, store Store, name string, timeout time.Du
 	if err == nil {
 		err = lease.checkConditionalWrites(ctx)
 	}
+	if err == nil {
+		err = lease.checkListing(ctx)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -63,6 +69,11 @@ func AcquireLease(ctx context.Context, store Store, name string, timeout time.Du
 	lease.renewals.Go(func() {
 		for timers.SleepFor(ctx, min(timeout/renewalsPerTimeout, maxRenewalInterval)) == nil {
 			err := lease.renewObject(ctx)
+			if errors.Is(err, ErrConflict) && time.Since(lease.renewedAt) < timeout {
+				// Nobody may have taken over yet, but the Release of a paused predecessor may have deleted the object.
+				lease.version = Absent
+				err = lease.renewObject(ctx)
+			}
 			if errors.Is(err, ErrConflict) {
 				err = fmt.Errorf("%w: it changed object=%s", ErrLeaseLost, name)
 			}
@@ -103,9 +114,10 @@ func (l *Lease) waitForExpiry(ctx context.Context, timeout time.Duration) error 
 }
 
 func (l *Lease) renewObject(ctx context.Context) error {
+	startedAt := time.Now()
 	version, err := l.store.PutObject(ctx, l.name, []byte(l.holderID+rand.Text()), l.version)
 	if err == nil {
-		l.version = version
+		l.version, l.renewedAt = version, startedAt
 	}
 	return err
 }
@@ -124,11 +136,27 @@ func (l *Lease) checkConditionalWrites(ctx context.Context) error {
 	return nil
 }
 
+// checkListing refuses a location whose listing omits objects, before any row is written to it.
+func (l *Lease) checkListing(ctx context.Context) error {
+	names, err := l.store.ListObjects(ctx)
+	if err == nil && !slices.Contains(names, l.name) {
+		err = fmt.Errorf("the store does not list object=%s, which was just written; %s", l.name, prefixAdvice)
+	}
+	if err != nil {
+		l.deleteIfHeld(ctx)
+	}
+	return err
+}
+
 // Release ends the lease's context and frees the lease, also after ctx has ended. If that
 // fails, the next holder waits for the timeout.
 func (l *Lease) Release(ctx context.Context) {
 	l.cancel(nil)
 	l.renewals.Wait()
+	l.deleteIfHeld(ctx)
+}
+
+func (l *Lease) deleteIfHeld(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	content, _, err := l.store.ReadObject(ctx, l.name, maxLeaseBytes)

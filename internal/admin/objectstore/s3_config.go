@@ -59,14 +59,19 @@ func OpenS3(location string, config S3Config) (Store, error) {
 	if _, err := config.readCredentials(context.Background()); err != nil {
 		return nil, err
 	}
+	credentials := aws.NewCredentialsCache(aws.CredentialsProviderFunc(config.readCredentials))
 	client := s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, Region: config.Region, UsePathStyle: true, DisableS3ExpressSessionAuth: new(true),
-		Credentials: aws.NewCredentialsCache(aws.CredentialsProviderFunc(config.readCredentials)),
+		Credentials: credentials,
 		HTTPClient:  newHTTPClient(config.RetryTimeout / idleTimeoutsPerRetryTimeout), Retryer: aws.NopRetryer{},
 		// Not every server knows the newer checksums. PutObject sends Content-MD5.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	})
-	return &bucket{client: client, name: name, prefix: prefix, endpoint: config.Endpoint, retryTimeout: config.RetryTimeout}, nil
+	store := &bucket{client: client, name: name, prefix: prefix, endpoint: config.Endpoint, retryTimeout: config.RetryTimeout, largeHedges: make(chan struct{}, 1)}
+	if config.CredentialsFile != "" {
+		store.credentialsFile = credentials
+	}
+	return store, nil
 }
 
 func (c S3Config) readCredentials(context.Context) (aws.Credentials, error) {

@@ -8,8 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
@@ -24,22 +24,77 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// idleTimeoutsPerRetryTimeout leaves time for further attempts after a silent connection.
 	idleTimeoutsPerRetryTimeout = 3
-	maxIdleConnectionCount      = 256
+	// A request of up to maxSmallRequestBytes is hedged after smallHedgeDelay, and a larger one after the idle timeout.
+	maxSmallRequestBytes = 256 << 10
+	smallHedgeDelay      = 2 * time.Second
 )
 
-var errResponseInterrupted = errors.New("the response was interrupted")
+var (
+	errResponseInterrupted = errors.New("the response was interrupted")
+	errTransferTooSlow     = fmt.Errorf("the transfer was slower than min_bytes_per_second=%d", minBytesPerSecond)
+)
 
-// sendRequest repeats send after transient errors, until retryTimeout has passed. The library's
-// retries are off: they count attempts instead of time, and do not cover the body of a response.
-func (b *bucket) sendRequest(ctx context.Context, operation string, send func() error) error {
+// sendRequest runs repeatRequest for a request that moves up to transferBytes. A slow connection and a slow link look
+// alike, so it cancels no slow request, but starts a hedge on another connection, and takes the first result.
+// send may run twice at once, but not after sendRequest has returned.
+func sendRequest[Result any](ctx context.Context, b *bucket, operation string, transferBytes int, send func(context.Context) (Result, error)) (result Result, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstResult sync.Once
+	runAttempts := func() {
+		var ownResult Result
+		ownErr := b.repeatRequest(ctx, operation, func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, b.retryTimeout+computeMaxTransferTime(int64(transferBytes)))
+			defer cancel()
+			ownResult, err = send(ctx)
+			if err != nil && ctx.Err() != nil {
+				return errTransferTooSlow
+			}
+			return err
+		})
+		firstResult.Do(func() { result, err = ownResult, ownErr })
+		cancel()
+	}
+	var hedge sync.WaitGroup
+	hedge.Go(func() { b.runHedge(ctx, transferBytes, runAttempts) })
+	runAttempts()
+	hedge.Wait()
+	return result, err
+}
+
+func (b *bucket) runHedge(ctx context.Context, transferBytes int, runAttempts func()) {
+	delay := b.retryTimeout / idleTimeoutsPerRetryTimeout
+	if transferBytes <= maxSmallRequestBytes {
+		if timers.SleepFor(ctx, min(delay, smallHedgeDelay)) == nil {
+			runAttempts()
+		}
+		return
+	}
+	if timers.SleepFor(ctx, delay) != nil {
+		return
+	}
+	select {
+	case b.largeHedges <- struct{}{}:
+		runAttempts()
+		<-b.largeHedges
+	case <-ctx.Done():
+	}
+}
+
+// repeatRequest repeats send after transient errors, until retryTimeout has passed since the first attempt. The
+// library's retries are off: they count attempts instead of time, and do not cover the body of a response.
+func (b *bucket) repeatRequest(ctx context.Context, operation string, send func() error) error {
 	startedAt := time.Now()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := send()
+		mayBeRotated := b.credentialsFile != nil && getErrorCode(err) == "ExpiredToken"
 		switch {
 		case err == nil:
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
+		case mayBeRotated && time.Since(startedAt) < b.retryTimeout:
+			b.credentialsFile.Invalidate()
 		case !isTransient(err):
 			return fmt.Errorf("%s at s3_endpoint=%s: %w", operation, b.endpoint, describeError(err))
 		case time.Since(startedAt) >= b.retryTimeout:
@@ -56,9 +111,12 @@ func isTransient(err error) bool {
 		return false
 	}
 	// The library itself reads the body of a listing or an error, which may break too.
-	return errors.Is(err, errResponseInterrupted) || errors.Is(err, io.ErrUnexpectedEOF) || getStatusCode(err) == http.StatusOK ||
-		// S3 gives this code to one of two concurrent conditional writes, whose result is not known yet.
-		getErrorCode(err) == "ConditionalRequestConflict" ||
+	statusCode := getStatusCode(err)
+	return errors.Is(err, errResponseInterrupted) || errors.Is(err, errTransferTooSlow) || errors.Is(err, io.ErrUnexpectedEOF) || statusCode == http.StatusOK ||
+		// Proxies have server errors of their own, such as 524.
+		(statusCode/100 == 5 && statusCode != http.StatusNotImplemented && statusCode != http.StatusInsufficientStorage) ||
+		// S3 gives these codes to one of two concurrent writes, whose result is not known yet.
+		getErrorCode(err) == "ConditionalRequestConflict" || getErrorCode(err) == "OperationAborted" ||
 		retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool()
 }
 
@@ -79,9 +137,6 @@ func getStatusCode(err error) int {
 // describeError removes the library's wrappers, and names the likely cause. It wraps
 // no other error, because the EOF of a connection would mean a truncated object to the caller.
 func describeError(err error) error {
-	if errors.Is(err, ErrConflict) {
-		return err
-	}
 	if failure, isUnsent := errors.AsType[*smithyhttp.RequestSendError](err); isUnsent {
 		return errors.New(failure.Err.Error())
 	}
@@ -105,48 +160,4 @@ func describeError(err error) error {
 	default:
 		return errors.New(response)
 	}
-}
-
-// newHTTPClient follows no redirect, so rows and credentials go only to the configured endpoint.
-func newHTTPClient(idleTimeout time.Duration) *http.Client {
-	dialer := &net.Dialer{Timeout: idleTimeout}
-	return &http.Client{
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			MaxIdleConnsPerHost: maxIdleConnectionCount,
-			IdleConnTimeout:     idleTimeout / 2,
-			// A refusal then arrives before a large body is sent, and is not lost in a connection reset.
-			ExpectContinueTimeout: time.Second,
-			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				connection, err := dialer.DialContext(ctx, network, address)
-				if err != nil {
-					return nil, err
-				}
-				return &idleTimeoutConnection{connection, idleTimeout}, nil
-			},
-		},
-	}
-}
-
-// idleTimeoutConnection fails once no byte has moved in either direction for timeout. A limit
-// on the whole request would fail a large object on a slow link.
-type idleTimeoutConnection struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (c *idleTimeoutConnection) extendDeadline() {
-	// This fails only on a closed connection, which the read or write then reports.
-	_ = c.SetDeadline(time.Now().Add(c.timeout))
-}
-
-func (c *idleTimeoutConnection) Read(buffer []byte) (int, error) {
-	c.extendDeadline()
-	return c.Conn.Read(buffer)
-}
-
-func (c *idleTimeoutConnection) Write(buffer []byte) (int, error) {
-	c.extendDeadline()
-	return c.Conn.Write(buffer)
 }
