@@ -238,8 +238,9 @@ func (t *Transaction) getRows(ctx context.Context, keys [][]byte, forUpdate bool
 		if err := t.db.settleAmbiguous(ctx, keys, nil); err != nil {
 			return err
 		}
+		isRetryLock := !forUpdate && slices.ContainsFunc(keys, t.steps.state.hasLostKey)
 		response, err := t.steps.roundTrip(ctx, keys[0], &parakvv1.TransactionStep{
-			Action: &parakvv1.TransactionStep_Get{Get: &parakvv1.GetRequest{Keys: keys, ForUpdate: forUpdate || slices.ContainsFunc(keys, t.steps.state.hasLostKey)}},
+			Action: &parakvv1.TransactionStep_Get{Get: &parakvv1.GetRequest{Keys: keys, ForUpdate: forUpdate || isRetryLock, IsRetryLock: isRetryLock}},
 		})
 		if err == nil {
 			rows, err = convertGetResponse(response.GetGet(), len(keys))
@@ -259,6 +260,7 @@ func (t *Transaction) scanPage(ctx context.Context, span Span, options ScanOptio
 			return err
 		}
 		request.ForUpdate = t.steps.state.hasLostSpan(span)
+		request.IsRetryLock = request.ForUpdate
 		response, err := t.steps.roundTrip(ctx, parakvv1.ChooseScanRecordKey(request), &parakvv1.TransactionStep{Action: &parakvv1.TransactionStep_Scan{Scan: request}})
 		if err == nil {
 			page, err = convertScanResponse(response.GetScan())

@@ -343,6 +343,7 @@ The [design decisions](../README.md) have their own index.
 
 ## Access control
 
+- [A retry was denied on a key that it only read](access/retry-is-denied-on-a-read-only-key.md)
 - [Pages of `ListRanges` revealed the boundary keys of others](access/list-ranges-reveals-boundaries.md)
 - [A node started without its grants or revocations](access/node-starts-without-its-access-files.md)
 - [An open transaction committed after its grant was removed](access/open-transaction-outlives-its-grant.md)

@@ -1223,7 +1223,9 @@ type GetRequest struct {
 	// Zero reads the newest values. Must be zero in a transaction.
 	ReadTimestamp uint64 `protobuf:"varint,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// Only in a transaction: makes other writers of the keys wait.
-	ForUpdate     bool `protobuf:"varint,3,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
+	ForUpdate bool `protobuf:"varint,3,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
+	// for_update only keeps a retry from conflicting again, so a read grant suffices, as for a condition.
+	IsRetryLock   bool `protobuf:"varint,4,opt,name=is_retry_lock,json=isRetryLock,proto3" json:"is_retry_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1277,13 @@ func (x *GetRequest) GetReadTimestamp() uint64 {
 func (x *GetRequest) GetForUpdate() bool {
 	if x != nil {
 		return x.ForUpdate
+	}
+	return false
+}
+
+func (x *GetRequest) GetIsRetryLock() bool {
+	if x != nil {
+		return x.IsRetryLock
 	}
 	return false
 }
@@ -1347,7 +1356,9 @@ type ScanRequest struct {
 	IsLimitFinal bool `protobuf:"varint,6,opt,name=is_limit_final,json=isLimitFinal,proto3" json:"is_limit_final,omitempty"`
 	// Only in a transaction: makes other writers of the keys that the page covers wait.
 	// Set it when retrying a conflict on a key of the span.
-	ForUpdate     bool `protobuf:"varint,7,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
+	ForUpdate bool `protobuf:"varint,7,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
+	// As in GetRequest.
+	IsRetryLock   bool `protobuf:"varint,8,opt,name=is_retry_lock,json=isRetryLock,proto3" json:"is_retry_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1438,13 @@ func (x *ScanRequest) GetIsLimitFinal() bool {
 func (x *ScanRequest) GetForUpdate() bool {
 	if x != nil {
 		return x.ForUpdate
+	}
+	return false
+}
+
+func (x *ScanRequest) GetIsRetryLock() bool {
+	if x != nil {
+		return x.IsRetryLock
 	}
 	return false
 }
@@ -3103,16 +3121,17 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x12stage_microseconds\x18\x0f \x03(\rR\x11stageMicroseconds\"P\n" +
 	"\x0fReturnedBalance\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x8a\x01\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
-	"for_update\x18\x03 \x01(\bR\tforUpdate\"X\n" +
+	"for_update\x18\x03 \x01(\bR\tforUpdate\x12\"\n" +
+	"\ris_retry_lock\x18\x04 \x01(\bR\visRetryLock\"X\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.parakv.v1.RowR\x04rows\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\"\xed\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\"\x91\x02\n" +
 	"\vScanRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.parakv.v1.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
@@ -3122,7 +3141,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\fR\tpageToken\x12$\n" +
 	"\x0eis_limit_final\x18\x06 \x01(\bR\fisLimitFinal\x12\x1d\n" +
 	"\n" +
-	"for_update\x18\a \x01(\bR\tforUpdate\"\x81\x01\n" +
+	"for_update\x18\a \x01(\bR\tforUpdate\x12\"\n" +
+	"\ris_retry_lock\x18\b \x01(\bR\visRetryLock\"\x81\x01\n" +
 	"\fScanResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.parakv.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x12&\n" +

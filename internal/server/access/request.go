@@ -98,10 +98,10 @@ func (k keyCheck) checkOperations(operations []*parakvv1.Operation) *parakvv1.Er
 	return nil
 }
 
-// checkGet counts a read for update as a write, because its lock makes writers wait.
+// checkGet counts a read for update as a write, unless a retry takes the lock only to make progress.
 func (k keyCheck) checkGet(get *parakvv1.GetRequest) *parakvv1.Error {
 	for _, key := range get.GetKeys() {
-		if failure := k.checkKey(key, get.ForUpdate); failure != nil {
+		if failure := k.checkKey(key, get.ForUpdate && !get.IsRetryLock); failure != nil {
 			return failure
 		}
 	}
@@ -112,7 +112,7 @@ func (k keyCheck) checkScan(scan *parakvv1.ScanRequest) *parakvv1.Error {
 	if scan == nil {
 		return nil
 	}
-	return k.checkSpan(convertSpan(scan.Span), scan.ForUpdate)
+	return k.checkSpan(convertSpan(scan.Span), scan.ForUpdate && !scan.IsRetryLock)
 }
 
 func convertSpan(span *parakvv1.Span) kv.Span {
