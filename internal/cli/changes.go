@@ -59,6 +59,9 @@ or a commit timestamp. The cluster needs 'parakv settings set --change-retention
 					return err
 				}
 				position = event.Timestamp
+				if ctx.Err() != nil {
+					return lines.reportInterruption(position)
+				}
 			}
 			return nil
 		})
@@ -125,6 +128,12 @@ func (p *changePrinter) printTransaction(event client.ChangeEvent) error {
 	}
 	line = append(line, "}\n"...)
 	p.line = line
+	// A full buffer would end within the line, whose start looks like a position to resume from.
+	if len(line) > p.output.Available() {
+		if err := p.output.Flush(); err != nil {
+			return err
+		}
+	}
 	_, err := p.output.Write(line)
 	return err
 }

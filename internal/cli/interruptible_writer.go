@@ -2,16 +2,22 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
+	"os"
 	"sync/atomic"
 	"time"
 )
 
-// interruptedWriteTimeout lets a consumer that still reads get the rest of a line.
-const interruptedWriteTimeout = time.Second
+const (
+	// interruptedWriteTimeout is how long a consumer may take for one piece after an interruption.
+	interruptedWriteTimeout = time.Second
+	// maxPieceBytes is the largest write that a pipe takes either whole or not at all.
+	maxPieceBytes = 4096
+)
 
-// interruptibleWriter abandons a write that stays blocked after ctx has ended,
+// interruptibleWriter abandons a write that makes no progress after ctx has ended,
 // because a write to a pipe or terminal cannot be cancelled.
 type interruptibleWriter struct {
 	ctx    context.Context
@@ -26,18 +32,37 @@ func (w *interruptibleWriter) Write(data []byte) (int, error) {
 	}
 	var byteCount int
 	var err error
-	finished := make(chan struct{})
+	var isAbandoned atomic.Bool
+	finished, progressed := make(chan struct{}), make(chan struct{}, 1)
 	data = bytes.Clone(data) // An abandoned write outlives this call.
 	go func() {
 		defer close(finished)
-		byteCount, err = w.output.Write(data)
+		isFile := isRegularFile(w.output)
+		for byteCount < len(data) && err == nil && !isAbandoned.Load() {
+			piece := data[byteCount:]
+			if !isFile {
+				piece = cutPiece(piece)
+			}
+			var pieceBytes int
+			pieceBytes, err = w.output.Write(piece)
+			byteCount += pieceBytes
+			select {
+			case progressed <- struct{}{}:
+			default:
+			}
+		}
 	}()
 	select {
 	case <-finished:
 	case <-w.ctx.Done():
+	}
+	for {
 		select {
 		case <-finished:
+			return byteCount, err
+		case <-progressed:
 		case <-time.After(interruptedWriteTimeout):
+			isAbandoned.Store(true)
 			w.blockedCount.Add(1)
 			go func() {
 				<-finished
@@ -46,5 +71,22 @@ func (w *interruptibleWriter) Write(data []byte) (int, error) {
 			return 0, context.Cause(w.ctx)
 		}
 	}
-	return byteCount, err
+}
+
+// cutPiece ends after a line if it can, so that an abandoned write leaves whole lines.
+func cutPiece(data []byte) []byte {
+	if len(data) <= maxPieceBytes {
+		return data
+	}
+	return data[:cmp.Or(bytes.LastIndexByte(data[:maxPieceBytes], '\n')+1, maxPieceBytes)]
+}
+
+// isRegularFile reports whether output has no consumer to wait for.
+func isRegularFile(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }

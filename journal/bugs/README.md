@@ -320,6 +320,11 @@ The [design decisions](../README.md) have their own index.
 
 ## Backup and bulk work
 
+- [Behind nginx, a backup took its own write for that of another process](backup/own-write-counts-as-a-conflict.md)
+- [Through a proxy, a backup canceled its uploads on a working slow link](backup/slow-link-times-out.md)
+- [One slow S3 connection stalled a command without a limit](backup/slow-connection-stalls-a-command.md)
+- [S3 listings could be silently empty or partial](backup/incomplete-listings.md)
+- [A backup that was paused with a directory's lock could not be replaced](backup/paused-writer-keeps-the-directory-lock.md)
 - [A node that had missed a history hold collected the history](backup/absent-node-collects-held-history.md)
 - [A backup lost its hold when its nodes were replaced](backup/bulk-commands-keep-departed-nodes.md)
 - [The correction of a late clock ended a history hold](backup/clock-correction-ends-history-holds.md)
@@ -353,6 +358,7 @@ The [design decisions](../README.md) have their own index.
 
 ## Operations
 
+- [At a signal, `changes` truncated a line and printed no resolved timestamp](operations/changes-truncates-a-line-at-a-signal.md)
 - [`transaction cancel` aborted a transaction although the node had refused the action](operations/cancel-ignores-a-refusal.md)
 - [The `grpcurl` example failed, and `init` lacked two documented settings](operations/documented-commands-that-fail.md)
 - [A closed pipe killed a write command](operations/closed-pipe-kills-a-write-command.md)
