@@ -13,22 +13,31 @@ import (
 )
 
 const (
-	// maxQueuedBulkRequestCount bounds the queue of each class, which resent requests could otherwise grow without end. Further ones run at once.
+	// maxQueuedBulkRequestCount bounds the queue of each class. Further foreground requests run at once, and the callers of the others must send them again.
 	maxQueuedBulkRequestCount = 8192
 	// backgroundWriteCostFactor is the cost of a write relative to a read of the same size.
 	backgroundWriteCostFactor = 2
 )
 
+// bulkCall identifies a queued request. An overdue get may be sent again in another class.
+type bulkCall struct {
+	caller eventloop.Caller
+	class  bulkshare.Class
+}
+
 // queueBulkRequest reports whether a peer's request waits for a turn of its class, as if the network had delayed it.
-// The first foreground one of a batch of events runs in arrival order.
+// The first foreground one of a batch of events runs in arrival order. A copy of a queued request is dropped, so that a backlog does not multiply its own work.
 func (s *shard) queueBulkRequest(envelope *wire.Envelope) bool {
 	class, isBulk := leaseholder.ClassifyRequest(envelope.Body)
 	if !isBulk {
 		return false
 	}
-	queuedCount := s.context.Bulk.CountTasks(class)
+	queuedCount, call := s.context.Bulk.CountTasks(class), bulkCall{caller: eventloop.GetCaller(envelope), class: class}
+	if _, isQueued := s.queuedBulkCalls[call]; isQueued {
+		return true
+	}
 	if queuedCount >= maxQueuedBulkRequestCount {
-		return false
+		return class != bulkshare.Foreground
 	}
 	if class == bulkshare.Foreground && queuedCount == 0 && !s.hasServedBulkRequest {
 		s.hasServedBulkRequest = true
@@ -36,7 +45,13 @@ func (s *shard) queueBulkRequest(envelope *wire.Envelope) bool {
 	}
 	delayed := *envelope
 	delayed.Body = wire.Retain(delayed.Body)
-	s.context.Bulk.AddTask(class, func() { s.host.Handle(&delayed) })
+	if envelope.CallID != 0 {
+		s.queuedBulkCalls[call] = struct{}{}
+	}
+	s.context.Bulk.AddTask(class, func() {
+		delete(s.queuedBulkCalls, call)
+		s.host.Handle(&delayed)
+	})
 	return true
 }
 

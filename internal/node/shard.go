@@ -29,6 +29,7 @@ type shard struct {
 	deltaUsage     deltaUsage
 	// hasServedBulkRequest is set once a bulk request of this batch of events has skipped the queue.
 	hasServedBulkRequest bool
+	queuedBulkCalls      map[bulkCall]struct{}
 	nextTickAt           time.Duration
 	// restoreState is that of the latest directory that observe has seen.
 	restoreState uint64
@@ -37,7 +38,7 @@ type shard struct {
 }
 
 func newShard(n *Node, index int) *shard {
-	s := &shard{restoreState: n.GetDirectory().Maintenance.GetRestoreState()}
+	s := &shard{restoreState: n.GetDirectory().Maintenance.GetRestoreState(), queuedBulkCalls: map[bulkCall]struct{}{}}
 	s.loop = newLoop(n, index, s)
 	s.requests.controller = admission.NewController[*Submission](max(n.config.MaxActiveRequests/n.config.ShardCount, 1))
 	s.requests.laterSteps = map[string][]*Submission{}
@@ -130,6 +131,7 @@ func (s *shard) tick() {
 		s.countDeltas()
 	}
 	s.coordinator.RunDueTimers()
+	s.coordinator.StartQueuedTransactions()
 	s.startQueuedRequests()
 	s.coordinator.StartWaitingReads()
 	s.coordinator.SendDuePieces()
@@ -152,7 +154,7 @@ func (s *shard) finishBatch() time.Duration {
 
 func (s *shard) getNextTickTime() time.Duration {
 	switch flushAt, isPaced := s.host.GetNextFlushTime(); {
-	case s.coordinator.HasStartableRead() || s.requests.controller.CanStartNext():
+	case s.coordinator.HasStartableRead() || s.coordinator.HasStartableTransaction() || s.requests.controller.CanStartNext():
 		return s.context.Now
 	case isPaced:
 		return min(flushAt, s.nextTickAt)

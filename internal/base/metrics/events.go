@@ -29,6 +29,8 @@ var (
 	ReadSecondRound      = defineEvent("read_second_round")
 	RequestResent        = defineEvent("request_resent")
 	RequestForwarded     = defineEvent("request_forwarded")
+	TransactionQueued    = defineEvent("transaction_queued")
+	ScanQueued           = defineEvent("scan_queued")
 	RequestShed          = defineEvent("request_shed")
 	BacklogPaced         = defineEvent("failover_backlog_paced")
 )
@@ -52,6 +54,7 @@ var (
 	// UnconfirmedReadRepeated counts the results of fresh reads that arrived without a matching report of the local follower.
 	UnconfirmedReadRepeated = defineEvent("unconfirmed_read_repeated")
 	LargeReadQueued         = defineEvent("large_read_queued")
+	ScanRestarted           = defineEvent("scan_restarted")
 	RequestPaused           = defineEvent("request_paused")
 	TimestampRaised         = defineEvent("timestamp_raised")
 	RecoveryRequested       = defineEvent("recovery_requested")

@@ -157,10 +157,23 @@ type ScanResult struct {
 	Truncated bool
 	// ResumeKey, if set, is the last key that the scan visited within SkipMicroseconds.
 	ResumeKey []byte
-	// OmittedRowBytes is zero, or the size of the next row, which exceeds Scan.MaxBytes.
+	// OmittedRowBytes is zero, or the size of the next row, which exceeds Scan.MaxBytes, or renewedMarker.
 	OmittedRowBytes uint32
 	// NewerTimestamp is zero unless the keys up to the last row may have a commit above the scan's timestamp. It is above that commit.
 	NewerTimestamp hlc.Timestamp
+}
+
+// renewedMarker is below the size of any row, so it has no effect on a release that reads the keys again at NewerTimestamp.
+const renewedMarker = 1
+
+// SetReadTimestamp reports that the rows were read at a fresh timestamp above Scan.Timestamp. With an omitted row, the caller reads them again.
+func (m *ScanResult) SetReadTimestamp(timestamp hlc.Timestamp) {
+	m.NewerTimestamp, m.OmittedRowBytes = timestamp, max(m.OmittedRowBytes, renewedMarker)
+}
+
+// IsAtNewerTimestamp reports whether the rows are a fresh snapshot at NewerTimestamp. Otherwise a result with a NewerTimestamp only tells which keys to read again.
+func (m *ScanResult) IsAtNewerTimestamp() bool {
+	return m.NewerTimestamp != 0 && m.OmittedRowBytes == renewedMarker
 }
 
 func (*ScanResult) GetKind() Kind { return KindScanResult }

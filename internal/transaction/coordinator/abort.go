@@ -122,11 +122,7 @@ func (t *transaction) fail(failure *parakvv1.Error) {
 }
 
 func (t *transaction) failSteps(failure *parakvv1.Error) {
-	if t.isInteractive {
-		if t.conflictLimit.openCount--; failure.Reason == reasonConflict {
-			t.conflictLimit.conflictCount++
-		}
-	}
+	t.recordOutcome(failure)
 	failure.Priority = uint64(t.getRetryPriority())
 	t.failure, t.idleSince = failure, t.context.Now
 	t.finishTrace()

@@ -50,6 +50,10 @@ func (t *transaction) isKeptOpen() bool {
 
 // handleBlockingReport follows the report that a request waits for the transaction's lock on key.
 func (t *transaction) handleBlockingReport(key []byte) {
+	if t.isInConflictQueue() {
+		t.leaveConflictQueue() // An earlier step took the lock, and the transactions that fill the limit may wait for it.
+		return
+	}
 	if !t.isKeptOpen() {
 		return
 	}

@@ -58,6 +58,7 @@ type Coordinator struct {
 	preciseTimers []timer
 	readBudget
 	conflictLimit conflictLimit
+	conflictQueue conflictQueue
 	// groupIndexes and rangeIndexes are scratch space for partitioning keys.
 	groupIndexes, rangeIndexes indexer
 
@@ -197,7 +198,7 @@ func (c *Coordinator) findTransaction(encodedID []byte, begin *parakvv1.BeginTra
 }
 
 func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *parakvv1.BeginTransaction, first *step) (*transaction, *parakvv1.Error) {
-	now, isInteractive := c.context.Clock.Now(), !first.isBatch
+	now := c.context.Clock.Now()
 	protocol := begin.GetOptions().GetCommitProtocol()
 	switch {
 	case !c.isOwnID(&meta):
@@ -212,12 +213,6 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 		c.context.Metrics.Count(metrics.RequestShed)
 		return nil, parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d has too many unfinished transactions: an event loop is at max_transaction_count=%d",
 			c.context.NodeID, c.maxTransactionCount)
-	case isInteractive && c.conflictLimit.isReached(c.context.Now) && begin.GetOptions().GetPriority() == 0:
-		c.context.Metrics.Count(metrics.RequestShed)
-		return nil, &parakvv1.Error{
-			Reason:  parakvv1.ErrorReason_ERROR_REASON_OVERLOADED,
-			Message: "most open transactions of the node conflict with each other, so it starts no further one; use Add, or spread the writes over more keys",
-		}
 	}
 	c.usedIDs.Add(meta.ID)
 	meta.Priority = cmp.Or(hlc.Timestamp(begin.GetOptions().GetPriority()), now)
@@ -234,9 +229,9 @@ func (c *Coordinator) begin(meta command.Transaction, encodedID []byte, begin *p
 	t.client, t.connection = GetOrigin(first.caller)
 	t.sendsHeartbeats = begin.GetSendsHeartbeats() && t.connection != nil
 	t.blocking.abortCount = decodeAbortCount(begin.GetOptions().GetPriority())
+	t.contention.isRetry = begin.GetOptions().GetPriority() != 0
 	t.abortAfter = meta.ID.Deadline.Add(-getAbortMargin(meta.ID.Deadline.Sub(now)))
-	if t.isInteractive = isInteractive; isInteractive {
-		c.conflictLimit.openCount++
+	if !first.isBatch {
 		t.encodedID, t.meta.RecordKey = bytes.Clone(encodedID), bytes.Clone(meta.RecordKey)
 	}
 	c.transactions[meta.ID] = t
@@ -271,7 +266,7 @@ func (c *Coordinator) runAfter(delay time.Duration, run func()) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (c *Coordinator) IsIdle() bool {
-	return len(c.transactionOrder) == 0 && len(c.timers) == 0 && len(c.waitingReads) == 0
+	return len(c.transactionOrder) == 0 && len(c.timers) == 0 && len(c.waitingReads) == 0 && len(c.scanQueues) == 0
 }
 
 // HasUnfinishedRequests is the opposite of IsIdle, except that it ignores the transactions that only keep their failure for a later step.
@@ -291,7 +286,9 @@ func (c *Coordinator) Tick() {
 			t.tick(clusterTime)
 		}
 	}
-	c.expireWaitingReads()
+	c.expireWaitingReads(&c.waitingReads)
+	c.tickScanQueues()
+	c.conflictLimit.adjustIfDue(c.context.Now, c.context.Liveness.GetUnqueuedRoundTime())
 	timers := c.timers
 	c.timers = nil
 	for _, pending := range timers {

@@ -79,6 +79,9 @@ func (t *transaction) getNextCheckTime(clusterTime hlc.Timestamp) time.Duration 
 		// From then on, another event loop may mark the connection as silent.
 		checkAt = min(checkAt, t.connection.getActivityTime()+t.getBlockingLimit())
 	}
+	if t.isInConflictQueue() {
+		checkAt = min(checkAt, t.contention.expiresAt)
+	}
 	if t.commitDeadline != 0 {
 		checkAt = min(checkAt, t.commitDeadline-2*t.getMinCommitTimeout())
 	}

@@ -94,10 +94,7 @@ func (t *transaction) respondCommitted() {
 	t.beginStage(tracing.ClockWait)
 	t.reportCommit()
 	t.forgetUnknownGates()
-	if t.isInteractive {
-		t.conflictLimit.openCount--
-		t.conflictLimit.commitCount++
-	}
+	t.recordOutcome(nil)
 	if len(t.balanceRequests) > 0 {
 		t.beginStage(tracing.Read)
 		t.startBalanceRead()

@@ -37,6 +37,8 @@ type page struct {
 	// checksFreshness asks the groups for commits above timestamp. newerTimestamp is zero, or above those.
 	checksFreshness bool
 	newerTimestamp  hlc.Timestamp
+	// hasResult is set once the page has consumed a result at timestamp.
+	hasResult bool
 }
 
 func parseSpan(span *parakvv1.Span) (kv.Span, *parakvv1.Error) {
@@ -107,7 +109,17 @@ func (p *page) needsToken() bool {
 // resetRows empties the page for a read at timestamp.
 func (p *page) resetRows(timestamp hlc.Timestamp, checksFreshness bool) {
 	p.rows, p.byteCount, p.lastKey, p.timestamp, p.checksFreshness, p.newerTimestamp = nil, 0, nil, timestamp, checksFreshness, 0
-	p.skipDeadline, p.isEnding = 0, false
+	p.skipDeadline, p.isEnding, p.hasResult = 0, false, false
+}
+
+// observeFreshness precedes the rows of result. If the first result was read at its NewerTimestamp, the page continues at that one.
+func (p *page) observeFreshness(result *wire.ScanResult) {
+	if !p.hasResult && result.IsAtNewerTimestamp() {
+		p.timestamp = result.NewerTimestamp
+	} else {
+		p.newerTimestamp = max(p.newerTimestamp, result.NewerTimestamp)
+	}
+	p.hasResult = true
 }
 
 func (p *page) getCoveredSpan() kv.Span {

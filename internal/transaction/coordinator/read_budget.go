@@ -11,8 +11,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
-// A Get or Scan outside a transaction reserves memory for its largest possible response before it reads
-// beyond a small result. So an excess of reads waits with few rows, and none is discarded after it was read.
+// A Get or Scan outside a transaction reserves memory for its largest possible response, or a multiple of its expected one,
+// before it reads beyond a small result. So an excess of reads waits with few rows, and none is discarded after it was read.
 
 const (
 	fullHeldReadBytes = 128 << 20
@@ -28,20 +28,25 @@ func (c *Coordinator) getMaxHeldReadBytes() int {
 // readBudget is the state of one Coordinator.
 type readBudget struct {
 	// heldReadBytes is the sum of reader.heldBytes.
-	heldReadBytes    int
-	reservationCount int
+	heldReadBytes int
+	// reservedReadBytes is the sum of reader.reservationBytes over the reads that have their reservation.
+	reservedReadBytes int
 	// waitingReads may include reads that have ended.
 	waitingReads []waitingRead
+	// scanQueues has the groups with started or waiting scans.
+	scanQueues []*scanQueue
+	// startedScanCount is the sum of their used slots.
+	startedScanCount int
 }
 
 type waitingRead struct {
 	reader    *reader
 	expiresAt time.Duration
-	done      func(isReserved bool)
+	done      func(isAdmitted bool)
 }
 
-func (c *Coordinator) canReserve() bool {
-	return (c.reservationCount+1)*parakvv1.MaxReadBytes <= c.getMaxHeldReadBytes()
+func (r *reader) canReserve() bool {
+	return r.reservedReadBytes+r.reservationBytes <= r.getMaxHeldReadBytes()
 }
 
 func newReadOverloadError() *parakvv1.Error {
@@ -58,36 +63,62 @@ func (r *reader) tryReserve() bool {
 
 func (r *reader) grantReservation() {
 	r.needsReservation, r.hasReservation = false, true
-	r.reservationCount++
-	// The read yields to commits from now on, so none may wait for its admission slot. If too many requests wait, it keeps the slot.
+	r.reservedReadBytes += r.reservationBytes
+	r.leaveAdmissionWindow() // The read yields to commits from now on, so none may wait for its admission slot.
+}
+
+// resizeReservation gives up a reservation that is smaller than byteCount.
+func (r *reader) resizeReservation(byteCount int) {
+	if byteCount > r.reservationBytes {
+		r.releaseReservation()
+	}
+	if !r.hasReservation {
+		r.reservationBytes = byteCount
+	}
+}
+
+// leaveAdmissionWindow has no effect if too many requests wait.
+func (r *reader) leaveAdmissionWindow() {
 	if limiter, isLimited := r.caller.(WaitLimiter); isLimited {
 		limiter.AdmitWait()
 	}
 }
 
-// waitForReservation calls done unless the read ends first. It gives up after half of the remaining time.
+// waitForReservation calls done unless the read ends first.
 func (r *reader) waitForReservation(done func(isReserved bool)) {
 	r.context.Metrics.Count(metrics.LargeReadQueued)
+	r.waitInQueue(&r.waitingReads, done)
+}
+
+// waitInQueue gives up after half of the remaining time.
+func (r *reader) waitInQueue(queue *[]waitingRead, done func(isAdmitted bool)) {
 	if r.admitWait(r.caller) != nil {
 		done(false)
 		return
 	}
-	r.waitingReads = append(r.waitingReads, waitingRead{reader: r, expiresAt: r.context.Now + (r.deadline-r.context.Now)/2, done: done})
+	*queue = append(*queue, waitingRead{reader: r, expiresAt: r.context.Now + (r.deadline-r.context.Now)/2, done: done})
 }
 
 func (r *reader) releaseReservation() {
 	if r.hasReservation {
 		r.needsReservation, r.hasReservation = true, false
-		r.reservationCount--
+		r.reservedReadBytes -= r.reservationBytes
 	}
 }
 
 // HasStartableRead reports whether StartWaitingReads has work.
-func (c *Coordinator) HasStartableRead() bool { return len(c.waitingReads) > 0 && c.canReserve() }
+func (c *Coordinator) HasStartableRead() bool {
+	return c.canGrantReservation() || slices.ContainsFunc(c.scanQueues, c.hasStartableScan)
+}
 
-// StartWaitingReads passes free reservations on, in the order of arrival.
+func (c *Coordinator) canGrantReservation() bool {
+	return len(c.waitingReads) > 0 && c.waitingReads[0].reader.canReserve()
+}
+
+// StartWaitingReads passes free reservations and scan slots on, in the order of arrival.
 func (c *Coordinator) StartWaitingReads() {
-	for c.HasStartableRead() {
+	c.startWaitingScans()
+	for c.canGrantReservation() {
 		next := c.waitingReads[0]
 		c.waitingReads[0], c.waitingReads = waitingRead{}, c.waitingReads[1:]
 		if !next.reader.hasEnded {
@@ -97,9 +128,9 @@ func (c *Coordinator) StartWaitingReads() {
 	}
 }
 
-func (c *Coordinator) expireWaitingReads() {
+func (c *Coordinator) expireWaitingReads(queue *[]waitingRead) {
 	var expired []waitingRead
-	c.waitingReads = slices.DeleteFunc(c.waitingReads, func(read waitingRead) bool {
+	*queue = slices.DeleteFunc(*queue, func(read waitingRead) bool {
 		if c.context.Now >= read.expiresAt {
 			expired = append(expired, read)
 		}
@@ -139,6 +170,7 @@ func (r *reader) releaseRows() {
 func (r *reader) endRead() {
 	r.releaseRows()
 	r.releaseReservation()
+	r.releaseScanSlot()
 	r.hasEnded = true
 }
 

@@ -33,11 +33,15 @@ type reader struct {
 	// caller is nil unless the read is a client's Get or Scan outside a transaction. isBackground is that request's mark.
 	caller       Caller
 	isBackground bool
-	// clientTimeout is the timeout of that request, or zero.
+	// clientTimeout is the timeout of that request without its wait in a scanQueue, or zero.
 	clientTimeout time.Duration
 	// needsReservation is set while such a read has no reservation of memory, and hasReservation while it has one.
 	needsReservation, hasReservation, hasEnded bool
-	flow                                       router.BulkFlow
+	// reservationBytes is the size of the reservation that the read needs or has.
+	reservationBytes int
+	// scanQueue is set while a scan has a slot of it.
+	scanQueue *scanQueue
+	flow      router.BulkFlow
 	// confirming is the transaction whose failed condition the read confirms, or nil. The rows count against its budget.
 	confirming *transaction
 }

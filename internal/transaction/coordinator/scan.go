@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
@@ -42,7 +43,33 @@ func (p *page) startTimers(r *reader) {
 // isSmall reports whether the page's next window, of rangeCount ranges, stays outside the bulk lane.
 func (p *page) isSmall(rangeCount, smallBytes int) bool {
 	hasFewRanges := rangeCount == 1 || (rangeCount <= maxWindowGrowth && p.maxRowCount <= maxShareKeyCount)
-	return hasFewRanges && p.byteCount < smallBytes && p.largestRowBytes <= smallBytes
+	// The rest of a page that barely exceeds a small result would otherwise yield to commits, and its first rows might be read in vain.
+	isNearlyFull := p.byteCount < 2*smallBytes && p.estimateRemainingBytes() <= rangeSlackFactor*smallBytes
+	return hasFewRanges && (p.byteCount < smallBytes || isNearlyFull) && p.largestRowBytes <= smallBytes
+}
+
+// estimateRemainingBytes returns rangeSlackFactor times the size of the rows that the page's limit still
+// permits, if they are like its earlier ones. It is pageBytes without such rows or without a limit.
+func (p *page) estimateRemainingBytes() int {
+	if len(p.rows) == 0 || !p.hasLimit() {
+		return pageBytes
+	}
+	return min(rangeSlackFactor*(p.maxRowCount-len(p.rows))*p.byteCount/len(p.rows), pageBytes)
+}
+
+// isCheaperToFinish reports whether the rest of a fresh page is smaller than its rows, which an early end would read again for a token.
+func (p *page) isCheaperToFinish() bool {
+	return p.checksFreshness && p.isLimitFinal && p.estimateRemainingBytes() <= p.byteCount
+}
+
+// estimateReservationBytes returns the memory that the page needs for a window of rangeCount ranges. With the
+// largest reservation for each, a backlog of scans that barely exceed a small result would run a few at a time.
+func (p *page) estimateReservationBytes(rangeCount int) int {
+	remainingBytes := max(p.estimateRemainingBytes(), p.largestRowBytes)
+	if rangeCount > 1 || remainingBytes >= pageBytes {
+		return parakvv1.MaxReadBytes
+	}
+	return p.byteCount + remainingBytes
 }
 
 // observeRange takes a result with a limit of maxBytes. The estimate rises at once and falls

@@ -50,6 +50,9 @@ func (r *reader) fillPage(p *page, remaining kv.Span, windowSize int, done func(
 	}
 	w.ranges = make([]windowRange, min(windowSize, w.endIndex-w.firstIndex))
 	w.isBulk = r.isBackground || !p.isSmall(len(w.ranges), r.context.GetSmallResultBytes())
+	if w.isBulk {
+		r.resizeReservation(p.estimateReservationBytes(len(w.ranges)))
+	}
 	if w.isBulk && !r.tryReserve() {
 		r.waitForReservation(func(isReserved bool) {
 			if isReserved {
@@ -98,7 +101,7 @@ func (w *scanWindow) chooseResultBytes(position int) (int, *router.Credit) {
 		// Credit that a small range leaves unused would keep the next ones from being read in parallel.
 		maxBytes = min(w.router.GetBulkScanBytes(), max(w.router.GetLaneBytes()/min(rangeCount, maxLaneRangeCount), rangeSlackFactor*p.expectedRangeBytes))
 	}
-	byteCount := max(min(freeBytes, freeBytes*shareFactor/rangeCount, maxBytes), 1)
+	byteCount := max(min(freeBytes, freeBytes*shareFactor/rangeCount, maxBytes, p.estimateRemainingBytes()), 1)
 	if isNeeded {
 		// One whole row per range could total hundreds of pages, so only this one may exceed its share.
 		byteCount = max(byteCount, p.largestRowBytes)
@@ -172,7 +175,8 @@ func (w *scanWindow) consumeResults() {
 // consumeResult reports whether the window continues with its next range.
 func (w *scanWindow) consumeResult(result *wire.ScanResult) bool {
 	p := w.page
-	p.newerTimestamp, p.largestRowBytes = max(p.newerTimestamp, result.NewerTimestamp), max(p.largestRowBytes, int(result.OmittedRowBytes))
+	p.observeFreshness(result)
+	p.largestRowBytes = max(p.largestRowBytes, int(result.OmittedRowBytes))
 	for _, row := range result.Rows {
 		if !p.add(row) {
 			w.endPage(row.Key)
@@ -192,16 +196,20 @@ func (w *scanWindow) consumeResult(result *wire.ScanResult) bool {
 		_, w.remaining = w.remaining.SplitAfter(result.Rows[len(result.Rows)-1].Key, p.reverse)
 	}
 	switch {
-	case w.context.Now >= p.endDeadline && w.endPageEarly():
+	case w.context.Now >= p.endDeadline && !p.isCheaperToFinish() && w.endPageEarly():
 	case !result.Truncated:
 		return true
-	case w.isBulk && !w.needsReservation && !w.directory.GetRangeSpan(w.getRangeIndex(w.consumedCount)).Intersect(w.remaining).IsEmpty():
+	case w.isBulk && w.hasSufficientReservation() && !w.directory.GetRangeSpan(w.getRangeIndex(w.consumedCount)).Intersect(w.remaining).IsEmpty():
 		w.startCall(w.consumedCount)
 	default:
 		w.cancelCalls()
 		w.fillPage(p, w.remaining, 1, w.done)
 	}
 	return false
+}
+
+func (w *scanWindow) hasSufficientReservation() bool {
+	return w.caller == nil || (w.hasReservation && w.reservationBytes >= w.page.estimateReservationBytes(len(w.ranges)))
 }
 
 // passRange removes the next range from remaining. It must not be the last one.

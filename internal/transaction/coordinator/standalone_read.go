@@ -21,6 +21,7 @@ func (c *Coordinator) newStandaloneReader(deadline time.Duration, caller Caller)
 	}
 	r.onWaiting = func() {
 		r.releaseReservation()
+		r.releaseScanSlot()
 		if failure := c.admitWait(caller); failure != nil {
 			r.fail(failure)
 		}
@@ -32,6 +33,7 @@ func (c *Coordinator) newStandaloneReader(deadline time.Duration, caller Caller)
 func (c *Coordinator) newClientReader(request *parakvv1.Request, deadline time.Duration, caller Caller) *reader {
 	r := c.newStandaloneReader(deadline, caller)
 	r.caller, r.isBackground, r.needsReservation = caller, request.IsBackground, true
+	r.reservationBytes = parakvv1.MaxReadBytes
 	r.clientTimeout = GetTimeout(request.TimeoutMicroseconds, parakvv1.DefaultRequestTimeout)
 	return r
 }
@@ -128,10 +130,14 @@ func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, r *reader) {
 		respond.fail(failure)
 		return
 	}
+	r.admitScan(p, func() { r.readPage(p) })
+}
+
+func (r *reader) readPage(p *page) {
 	respondWithPage := func() {
-		c.convertPage(p, func(response *parakvv1.ScanResponse) {
+		r.convertPage(p, func(response *parakvv1.ScanResponse) {
 			r.endRead()
-			respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: response}})
+			r.caller.Respond(&parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: response}})
 		})
 	}
 	readSnapshot := func() {
@@ -145,7 +151,7 @@ func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, r *reader) {
 	case p.timestamp != 0:
 		r.awaitTimestamp(p.timestamp, func() { r.fillPage(p, p.span, 1, respondWithPage) })
 	case (p.hasLimit() && p.isLimitFinal) || (!p.hasLimit() && r.isWithinOneRange(p)):
-		r.fillFreshPage(p, c.context.Clock.Now(), func(_ hlc.Timestamp, done func()) { done() }, func(isFresh bool) {
+		r.fillFreshPage(p, r.context.Clock.Now(), func(_ hlc.Timestamp, done func()) { done() }, func(isFresh bool) {
 			// A token pins the timestamp, which must then be fresh for the whole span.
 			if isFresh && !p.needsToken() {
 				respondWithPage()

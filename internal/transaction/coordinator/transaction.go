@@ -79,12 +79,12 @@ func (e *keyEntry) wasRead() bool { return e.write.Requires&kv.RequireVersion !=
 
 type transaction struct {
 	*Coordinator
-	meta                      command.Transaction
-	encodedID                 []byte
-	position                  int // in transactionOrder
-	recordGroup               kv.GroupID
-	isTwoRound, isInteractive bool
-	failure                   *parakvv1.Error
+	meta        command.Transaction
+	encodedID   []byte
+	position    int // in transactionOrder
+	recordGroup kv.GroupID
+	isTwoRound  bool
+	failure     *parakvv1.Error
 
 	// steps[0] is running if isStepRunning is set.
 	steps         []*step
@@ -114,6 +114,7 @@ type transaction struct {
 	woundKey                        []byte
 	woundedAt                       time.Duration
 	blocking                        blockingState
+	contention                      contentionState
 
 	operations []*parakvv1.Operation
 	size       parakvv1.TransactionSize
@@ -154,7 +155,8 @@ func (t *transaction) enqueue(added *step) {
 			t.admitStep(s)
 		}
 	}
-	if t.runSteps(); t.hasWaited && len(t.steps) > 0 && t.calls.IsWaiting() {
+	t.runSteps()
+	if len(t.steps) > 0 && (t.isInConflictQueue() || (t.hasWaited && t.calls.IsWaiting())) {
 		t.admitWaitingSteps()
 	}
 }
@@ -214,7 +216,7 @@ func (t *transaction) startStep(s *step) {
 		t.abort(s.rejection)
 		return
 	}
-	if !t.checkAfterTimestamp() {
+	if !t.checkAfterTimestamp() || !t.passConflictLimit(s) {
 		return
 	}
 	t.refreshRoutes()
@@ -358,6 +360,8 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit", t.meta.ID))
 	case t.isCommitLate(t.getMinCommitTimeout()):
 		t.abortLateCommit()
+	case t.isInConflictQueue() && now >= t.contention.expiresAt:
+		t.abortAtConflictLimit()
 	case len(t.steps) == 0 && now >= t.getIdleDeadline():
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was idle for longer than idle_timeout=%v", t.meta.ID, t.idleTimeout))

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A read outside a transaction is background work from this piece on, as when it passes many deleted keys.
+	// A read outside a transaction is background work once it has visited the keys of this many full pieces, as when it passes many deleted keys.
 	maxForegroundPieceCount = 4
 	// A caller returns the credit of a read that waits for a lock, and other reads may then join the wait. After
 	// creditLifetime, such a read may return only a small result, so that the end of the wait causes no long burst.
@@ -48,9 +48,8 @@ func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
 	l.locks.Unblock(&r.Waiter)
 	l.Context.Metrics.Count(metrics.RequestPaused)
 	r.pieces = progress
-	r.pauseCount++
 	class, _ := ClassifyRequest(r.body)
-	if scan, isScan := r.body.(*wire.Scan); isScan && scan.Reader == nil && r.pauseCount >= maxForegroundPieceCount {
+	if r.Owner == nil && l.isLongScan(r) {
 		class = bulkshare.Background
 	}
 	evaluatePiece := l.state.BindPreload(func() { l.evaluate(r) })
@@ -61,6 +60,11 @@ func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
 			l.replica.ScheduleFlush()
 		}
 	})
+}
+
+// isLongScan counts keys and not pieces, because a few locks end a piece.
+func (l *Leaseholder) isLongScan(r *request) bool {
+	return r.scanPass.visitedKeyCount >= maxForegroundPieceCount*l.makePiece().RemainingKeyCount
 }
 
 // runMaintenance runs work off the loop, and then done in a turn of bulkshare.Maintenance.

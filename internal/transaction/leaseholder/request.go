@@ -55,10 +55,10 @@ type request struct {
 	isWaitingForSums bool
 	// hasLockWaitEnded is set while the latest wire.Waiting of a retained request has HasEnded.
 	hasLockWaitEnded bool
-	// pauseCount counts the calls of pauseRequest.
-	pauseCount int32
 	// pieces is nil unless the request has visited too many keys for one turn of the loop.
 	pieces *pieceProgress
+	// scanPass is for a wire.Scan.
+	scanPass scanPass
 }
 
 func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Transaction, caller eventloop.Caller) {

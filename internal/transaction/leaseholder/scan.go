@@ -18,8 +18,8 @@ import (
 // pauses for the loop's other work.
 const DefaultPieceKeyCount = 256
 
-// minMergedKeyCount keeps a scan with a low limit from pausing at each lock.
-const minMergedKeyCount = 16
+// minMergedKeyCount keys cost about as much as opening the store for a further piece.
+const minMergedKeyCount = 64
 
 // pieceProgress is the state of a request between its pieces.
 type pieceProgress struct {
@@ -37,22 +37,65 @@ func (l *Leaseholder) makePiece() *mvcc.Piece {
 // evaluateScan reads a piece first and then checks for locks, so that it waits only for
 // those within the part of the span that it returns.
 func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
-	progress := pieceProgress{remainingSpans: []kv.Span{scan.Span}}
+	pass := &r.scanPass
+	if l.blockOnAwaitedSpan(r, scan) {
+		return
+	}
+	span, timestamp := pass.limitSpan(scan), cmp.Or(pass.timestamp, scan.Timestamp)
+	progress := pieceProgress{remainingSpans: []kv.Span{span}}
 	if r.pieces != nil {
 		progress = *r.pieces
 	}
-	piece, result, covered, maxBytes := l.makePiece(), &progress.result, progress.remainingSpans[0], l.limitResultBytes(r, scan.MaxBytes)
+	result, commitCount, initialRowCount := &progress.result, l.locks.CountCommits(), len(progress.result.Rows)
+	maxBytes := l.limitResultBytes(r, scan.MaxBytes)
+	piece, covered := l.readScanPiece(scan, timestamp, maxBytes, &progress)
+	remaining, isFinished := progress.remainingSpans[0], bytes.Equal(covered.End, span.End)
+	if scan.Reverse {
+		remaining.End, isFinished = covered.Start, bytes.Equal(covered.Start, span.Start)
+	} else {
+		remaining.Start = covered.End
+	}
+	if piece.HasNewerVersion && len(result.Rows) == 0 && !isFinished && l.renewOldTimestamp(r, scan, timestamp) {
+		l.evaluateScan(r, scan)
+		return
+	}
+	if l.blockOnSpans(r, []kv.Span{covered}, r.getScanBound(scan), false) {
+		pass.recordWait(scan, covered, result, result.Truncated || isFinished)
+		return
+	} else if l.locks.CountCommits() != commitCount {
+		l.evaluateScan(r, scan) // The piece lacks a commit that the search for locks has marked.
+		return
+	}
+	if scan.IsFresh && piece.HasNewerVersion {
+		result.NewerTimestamp = r.evaluatedAt
+	}
+	pieceKeyCount := l.makePiece().RemainingKeyCount
+	isSparse := 2*(len(result.Rows)-initialRowCount) < pieceKeyCount
+	if isSparse && !result.Truncated && !isFinished && l.Context.Now-r.arrivedAt >= time.Duration(scan.SkipMicroseconds)*time.Microsecond {
+		result.ResumeKey = piece.LastKey
+	}
+	if result.Truncated || isFinished || result.ResumeKey != nil {
+		l.finishScanPass(r, scan, result, maxBytes)
+		return
+	}
+	pass.visitedKeyCount += max(pieceKeyCount-piece.RemainingKeyCount, min(minMergedKeyCount, pieceKeyCount))
+	progress.remainingSpans = []kv.Span{remaining}
+	l.pauseRequest(r, &progress)
+}
+
+// readScanPiece appends the rows of the next piece to progress, and returns the keys that it has covered.
+func (l *Leaseholder) readScanPiece(scan *wire.Scan, timestamp hlc.Timestamp, maxBytes int, progress *pieceProgress) (piece *mvcc.Piece, covered kv.Span) {
+	piece, result := l.makePiece(), &progress.result
 	// The keys that are merged from memory cost no more than the rows that the scan still needs.
 	mergedKeyCount := min(piece.RemainingKeyCount, max(minMergedKeyCount, int(scan.MaxRowCount)-len(result.Rows)))
-	covered = l.state.LimitCounterSearch(l.locks.LimitCommitSearch(covered, scan.Reverse, mergedKeyCount), scan.Reverse, mergedKeyCount)
+	covered = l.state.LimitCounterSearch(l.locks.LimitCommitSearch(progress.remainingSpans[0], scan.Reverse, mergedKeyCount), scan.Reverse, mergedKeyCount)
 	var commits []groupstate.Row
-	commitCount, initialRowCount := l.locks.CountCommits(), len(result.Rows)
 	l.locks.VisitCommittedKeys(covered, func(key []byte, first, last hlc.Timestamp) {
-		if piece.HasNewerVersion = piece.HasNewerVersion || last > scan.Timestamp; first <= scan.Timestamp {
-			commits = append(commits, groupstate.Row{Key: bytes.Clone(key), Version: l.applyCommits(key, scan.Timestamp, l.state.Get(key, scan.Timestamp))})
+		if piece.HasNewerVersion = piece.HasNewerVersion || last > timestamp; first <= timestamp {
+			commits = append(commits, groupstate.Row{Key: bytes.Clone(key), Version: l.applyCommits(key, timestamp, l.state.Get(key, timestamp))})
 		}
 	})
-	l.state.Scan(piece, covered, scan.Timestamp, scan.Reverse, commits, func(key []byte, version kv.Version) bool {
+	l.state.Scan(piece, covered, timestamp, scan.Reverse, commits, func(key []byte, version kv.Version) bool {
 		result.Rows = append(result.Rows, wire.Row{Key: key, Version: version})
 		progress.byteCount += result.Rows[len(result.Rows)-1].CountBytes()
 		result.Truncated = len(result.Rows) >= int(scan.MaxRowCount) || progress.byteCount >= maxBytes
@@ -63,39 +106,27 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	} else if piece.LastKey != nil {
 		covered, _ = covered.SplitAfter(piece.LastKey, scan.Reverse)
 	}
-	bound := scan.Timestamp
-	if scan.IsFresh {
-		bound = r.bound
-	}
-	if l.blockOnSpans(r, []kv.Span{covered}, bound, false) {
+	return piece, covered
+}
+
+// finishScanPass responds with result, or repeats the scan at a fresh timestamp.
+func (l *Leaseholder) finishScanPass(r *request, scan *wire.Scan, result *wire.ScanResult, maxBytes int) {
+	if l.startNextPass(r, scan, result) {
+		l.evaluateScan(r, scan)
 		return
-	} else if l.locks.CountCommits() != commitCount {
-		l.evaluateScan(r, scan) // The piece lacks a commit that the search for locks has marked.
-		return
 	}
-	if scan.IsFresh && piece.HasNewerVersion {
-		result.NewerTimestamp = r.evaluatedAt
+	pass := &r.scanPass
+	if getLastKey(result) == nil {
+		result.ResumeKey = pass.lastKey
 	}
-	remaining, isFinished := progress.remainingSpans[0], bytes.Equal(covered.End, scan.Span.End)
-	if scan.Reverse {
-		remaining.End, isFinished = covered.Start, bytes.Equal(covered.Start, scan.Span.Start)
-	} else {
-		remaining.Start = covered.End
+	if last := len(result.Rows) - 1; result.Truncated && result.Rows[last].CountBytes() > maxBytes {
+		result.OmittedRowBytes = uint32(result.Rows[last].CountBytes())
+		result.Rows = slices.Delete(result.Rows, last, last+1)
 	}
-	isSparse := 2*(len(result.Rows)-initialRowCount) < l.makePiece().RemainingKeyCount
-	if isSparse && !result.Truncated && !isFinished && l.Context.Now-r.arrivedAt >= time.Duration(scan.SkipMicroseconds)*time.Microsecond {
-		result.ResumeKey = piece.LastKey
+	if pass.timestamp != 0 {
+		result.SetReadTimestamp(pass.timestamp)
 	}
-	if result.Truncated || isFinished || result.ResumeKey != nil {
-		if last := len(result.Rows) - 1; result.Truncated && result.Rows[last].CountBytes() > maxBytes {
-			result.OmittedRowBytes = uint32(result.Rows[last].CountBytes())
-			result.Rows = slices.Delete(result.Rows, last, last+1)
-		}
-		l.respondIfRetained(r, scan.Timestamp, result)
-	} else {
-		progress.remainingSpans = []kv.Span{remaining}
-		l.pauseRequest(r, &progress)
-	}
+	l.respondIfRetained(r, cmp.Or(pass.timestamp, scan.Timestamp), result)
 }
 
 // findChangedKey continues the validation of spans, and pauses the request unless isFinished.
