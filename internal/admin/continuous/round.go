@@ -30,26 +30,44 @@ type round struct {
 
 // readRound returns the round that follows the position of p. It ends at through, or earlier if mayEndEarly.
 func (s *Source) readRound(ctx context.Context, p *progress, through client.Timestamp, mayEndEarly bool) (*round, error) {
-	r := &round{after: p.Position, through: p.Position, nextSegment: p.Segment, configuration: p.Configuration}
+	r, err := s.readRoundFrom(ctx, p.Segment, p, through, mayEndEarly)
+	if err == nil || s.refreshManifest(ctx) != nil {
+		return r, err
+	}
+	// A location that has lost its last manifests, as in a power loss, gives their segment numbers to other intervals.
+	s.fetches = nil
+	number, findErr := s.findSegment(ctx, p.Position, p.Position)
+	if findErr != nil {
+		return nil, err
+	}
+	return s.readRoundFrom(ctx, number, p, through, mayEndEarly)
+}
+
+func (s *Source) readRoundFrom(ctx context.Context, firstSegment uint64, p *progress, through client.Timestamp, mayEndEarly bool) (*round, error) {
+	r := &round{after: p.Position, through: p.Position, nextSegment: firstSegment, configuration: p.Configuration}
 	progressKey, byteCount := getProgressKey(s.manifest.BackupID), 0
-	for next, err := range s.iterateSegments(ctx, p.Segment, p.Position, through) {
+	for next, err := range s.iterateSegments(ctx, firstSegment, p.Position, through) {
 		if err != nil && mayEndEarly && r.through > r.after {
 			// The next round starts with this segment, and reports the error.
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		r.through = min(next.through, through)
+		r.through, r.nextSegment = min(next.through, through), next.number
 		if r.through == next.through {
-			r.nextSegment = next.number + 1
+			r.nextSegment++
 		}
 		if err := r.addChanges(next, progressKey); err != nil {
 			return nil, err
 		}
 		byteCount += next.bodyBytes
-		if mayEndEarly && (byteCount >= targetRoundBytes || len(r.rows) >= targetRoundChangeCount || r.nextSegment-p.Segment >= targetRoundSegmentCount) {
+		if mayEndEarly && (byteCount >= targetRoundBytes || len(r.rows) >= targetRoundChangeCount || r.nextSegment-firstSegment >= targetRoundSegmentCount) {
 			break
 		}
+	}
+	if r.through == s.manifest.RecoveryPoint {
+		// After such a loss, a change may be in a segment before the position.
+		r.configuration = s.manifest.Configuration
 	}
 	return r, nil
 }
