@@ -109,6 +109,9 @@ func printStatus(table io.Writer, report *clusterstatus.Report) {
 
 func printStatusSummary(table io.Writer, report *clusterstatus.Report) {
 	fmt.Fprintf(table, "Cluster:\t%s\n", report.ClusterID)
+	if report.IsStandby {
+		fmt.Fprintln(table, "Standby:\tit replays a continuous backup, and refuses clients until 'parakv promote' or the end of 'parakv restore'")
+	}
 	fmt.Fprintf(table, "Nodes:\t%d, %d unreachable\n", report.NodeCount, report.NodeCount-report.ReachableNodeCount)
 	fmt.Fprintf(table, "Ranges:\t%d in %d groups, %d unavailable, %d under-replicated\n",
 		report.RangeCount, report.GroupCount, report.UnleasedRangeCount, report.UnderReplicatedRangeCount)

@@ -214,11 +214,11 @@ func (c tlsCluster) testConnectionKinds(t *testing.T) {
 var documentedRoles = map[certs.Role][]string{
 	certs.RoleMonitor: {
 		"Health", "ServerReflection", "Tracing", "Transactions.ListTransactions", "Monitoring.SampleNode", "Monitoring.ListGroups",
-		"Cluster.GetSettings", "KeyValue.GetCluster", "KeyValue.Multiplex",
+		"Cluster.GetSettings", "Bulk.GetRestore", "KeyValue.GetCluster", "KeyValue.Multiplex",
 	},
 	certs.RoleReader: {
 		"Expiry.ListExpiryRules", "Expiry.CountRows", "ChangeFeed", "Monitoring.InspectTransaction", "Monitoring.ListLocks",
-		"Bulk.ListRanges", "Bulk.HoldHistory", "Bulk.GetRestore", "KeyValue.Get", "KeyValue.Scan", "KeyValue.OpenSnapshot",
+		"Bulk.ListRanges", "Bulk.HoldHistory", "KeyValue.Get", "KeyValue.Scan", "KeyValue.OpenSnapshot",
 	},
 	certs.RoleWriter: {"KeyValue.CreateTransactionId", "KeyValue.CommitBatch", "KeyValue.GetOutcome", "KeyValue.Transact"},
 	certs.RoleNode:   {"Membership"},

@@ -85,8 +85,21 @@ func collectReport(ctx context.Context, pool *adminclient.Pool, endpoints []stri
 	if err != nil {
 		return nil, err
 	}
+	report.IsStandby = report.isRestoring && checkReplayStage(ctx, pool, addresses[0])
 	report.addGroups(groups)
 	return &report.Report, nil
+}
+
+// checkReplayStage reports whether the node at address confirms that the cluster replays a continuous backup.
+func checkReplayStage(ctx context.Context, pool *adminclient.Pool, address string) bool {
+	ctx, cancel := pool.StartTimeout(ctx, callTimeout, address)
+	defer cancel()
+	var state *parakvv1.GetRestoreResponse
+	err := pool.CallNode(address, func(connection *grpc.ClientConn) (err error) {
+		state, err = parakvv1.NewBulkClient(connection).GetRestore(ctx, &parakvv1.GetRestoreRequest{})
+		return err
+	})
+	return err == nil && state.RestoreId != 0 && state.RestoredThrough == parakvv1.UnfinishedReplay
 }
 
 // describeWaitingEndpoints advises no second cluster where an endpoint knows of one.

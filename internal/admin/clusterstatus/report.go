@@ -26,6 +26,8 @@ type Report struct {
 	ClusterID   string `json:"cluster_id,omitempty"`
 	// ClusterVersion is the highest active version that a node reports.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	// IsStandby is set while the cluster is closed to replay a continuous backup, which is no problem.
+	IsStandby bool `json:"standby,omitempty"`
 	// Problems is empty if the cluster is healthy.
 	Problems []string `json:"problems"`
 	// Actions are for an operator, if a problem will not end by itself.

@@ -240,7 +240,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 	degraded := slices.Concat(unavailable, underReplicated)
 	b.DegradedGroupCount, b.DegradedGroups = len(degraded), append(b.DegradedGroups, keepFirst(degraded)...)
 
-	if b.isRestoring {
+	if b.isRestoring && !b.IsStandby {
 		b.Problems = append(b.Problems, "clients are refused until 'parakv restore' has finished, or 'parakv promote' on a standby")
 	}
 	addProblem := func(count, totalCount int, description string) {

@@ -42,7 +42,7 @@ var rolesByMethod = map[string]certs.Role{
 	// A backup or an export then needs no certificate that can change data.
 	parakvv1.Bulk_ListRanges_FullMethodName:  certs.RoleReader,
 	parakvv1.Bulk_HoldHistory_FullMethodName: certs.RoleReader,
-	parakvv1.Bulk_GetRestore_FullMethodName:  certs.RoleReader,
+	parakvv1.Bulk_GetRestore_FullMethodName:  certs.RoleMonitor,
 
 	parakvv1.Cluster_GetSettings_FullMethodName: certs.RoleMonitor,
 
