@@ -65,6 +65,9 @@ and the same command continues after the last stored one.`,
 			verb = "Resumed and finished"
 		}
 		printSummary(command, flags.dataFlags, result, "%s %s.", verb, formatManifest(result.Manifest))
+		if !result.HasConfiguration {
+			return fmt.Errorf("location=%q has all rows, but lacks the settings and expiry rules, because the system group had no majority; set them after a restore", arguments[0])
+		}
 		return nil
 	}
 	command.AddCommand(

@@ -77,7 +77,10 @@ standard output. FILE appears only once it is complete.`,
 			})
 		}
 		if len(arguments) == 0 || arguments[0] == standardInputPath {
-			return export(command.OutOrStdout())
+			if isTerminal(command.OutOrStdout()) {
+				return export(command.OutOrStdout())
+			}
+			return writeWholeStream(command.OutOrStdout(), export)
 		}
 		if err := createWholeFile(command.Context(), arguments[0], export); err != nil {
 			return err
@@ -86,6 +89,39 @@ standard output. FILE appears only once it is complete.`,
 		return nil
 	}
 	return command
+}
+
+// lineEnd ends each line of an export.
+const lineEnd = "}\n"
+
+// lineEndWithholder delays the lineEnd of each write until the next one.
+type lineEndWithholder struct {
+	output    io.Writer
+	isPending bool
+}
+
+// Write takes whole lines.
+func (w *lineEndWithholder) Write(lines []byte) (int, error) {
+	if len(lines) == 0 {
+		return 0, nil
+	}
+	text := lines[:len(lines)-len(lineEnd)]
+	if w.isPending {
+		text = append([]byte(lineEnd), text...)
+	}
+	w.isPending = true
+	_, err := w.output.Write(text)
+	return len(lines), err
+}
+
+// writeWholeStream leaves the last line of output invalid unless write succeeds, so that its reader notices a failure or a kill.
+func writeWholeStream(output io.Writer, write func(io.Writer) error) error {
+	withholder := &lineEndWithholder{output: output}
+	err := write(withholder)
+	if err == nil && withholder.isPending {
+		_, err = io.WriteString(output, lineEnd)
+	}
+	return err
 }
 
 // createWholeFile gives a temporary file its name once it is durable, because JSON

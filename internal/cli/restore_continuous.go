@@ -68,9 +68,9 @@ func (f *replayFlags) restoreContinuousBackup(command *cobra.Command, flags *bul
 }
 
 func printOpenedCluster(command *cobra.Command, flags *bulkFlags, result continuous.RestoreResult) {
-	format := "Restored backup %v through %s. The cluster is open, and its change feed begins at history_start=%d."
+	format := "Restored backup %v with restored_through=%s. The cluster is open, and its change feed begins at history_start=%d."
 	if result.WasOpen {
-		format = "Nothing was replayed: an earlier command restored backup %v through %s. The cluster is open, and its change feed begins at history_start=%d."
+		format = "Nothing was replayed: an earlier command restored backup %v with restored_through=%s. The cluster is open, and its change feed begins at history_start=%d."
 	}
 	printSummary(command, flags.dataFlags, result, format, result.BackupID, continuous.FormatTimestamp(result.RestoredThrough), result.HistoryStart)
 }

@@ -53,6 +53,8 @@ type CreateResult struct {
 	IsResumed bool `json:"resumed"`
 	// UnfinishedParts is empty if the backup is complete.
 	UnfinishedParts []int `json:"unfinished_parts,omitempty"`
+	// HasConfiguration is unset if the system group had no majority at the start, and at the end of each part.
+	HasConfiguration bool `json:"-"`
 }
 
 // creation is one run of Create.
@@ -88,7 +90,10 @@ func Create(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store,
 	case err != nil && !errors.Is(err, errDamaged) && !errors.Is(err, objectstore.ErrLeaseHeld) && !errors.Is(err, objectstore.ErrLeaseLost):
 		err = fmt.Errorf("%w; the backup is incomplete, and the same command continues it within --resume-window=%v", err, c.ResumeWindow)
 	}
-	return CreateResult{Manifest: c.manifest.Manifest, IsResumed: c.manifest.BackupID != c.newBackupID, UnfinishedParts: c.manifest.listUnfinishedParts()}, err
+	return CreateResult{
+		Manifest: c.manifest.Manifest, IsResumed: c.manifest.BackupID != c.newBackupID,
+		UnfinishedParts: c.manifest.listUnfinishedParts(), HasConfiguration: c.manifest.Configuration != nil,
+	}, err
 }
 
 // openManifest checks that this command can continue the backup, or starts one.
@@ -135,7 +140,7 @@ func (c *creation) readConfiguration(ctx context.Context, manifest *storedManife
 		return timestamp, err
 	}
 	// The rows of a cluster that is failing matter more.
-	c.cluster.ReportWarning(fmt.Errorf("the backup will lack the cluster's settings: %w", err))
+	c.cluster.ReportWarning(fmt.Errorf("the backup lacks the settings and expiry rules unless they can be read before its end: %w", err))
 	return timestamp, nil
 }
 
@@ -239,6 +244,11 @@ func getLeaseName(part Part) string { return fmt.Sprintf("part-%d.lease", part.N
 
 // recordPart keeps the first result of a part. Any other has the same rows.
 func (c *creation) recordPart(ctx context.Context, part Part, result storedPart) error {
+	if c.manifest.Configuration == nil {
+		if _, err := c.readConfiguration(ctx, &c.manifest, c.manifest.SnapshotTimestamp); err != nil {
+			c.cluster.ReportWarning(err)
+		}
+	}
 	updated, err := updateManifest(ctx, c.store, func(manifest *storedManifest) (bool, error) {
 		if manifest.Identity != c.manifest.Identity || len(manifest.Parts) != part.Count {
 			return false, fmt.Errorf("%w: file=%s was deleted or replaced", objectstore.ErrLeaseLost, manifestName)
@@ -246,7 +256,7 @@ func (c *creation) recordPart(ctx context.Context, part Part, result storedPart)
 		if manifest.Parts[part.Number-1].IsComplete {
 			return false, nil
 		}
-		manifest.Parts[part.Number-1] = result
+		manifest.Parts[part.Number-1], manifest.Configuration = result, cmp.Or(manifest.Configuration, c.manifest.Configuration)
 		manifest.Manifest = manifest.summarizeParts()
 		return true, nil
 	})

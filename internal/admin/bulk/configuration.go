@@ -27,7 +27,7 @@ const (
 )
 
 // ErrFilteredRules is the error for a certificate that sees only some of the expiry rules.
-var ErrFilteredRules = fmt.Errorf("%w: the certificate lacks a read grant for all keys", client.ErrPermissionDenied)
+var ErrFilteredRules = fmt.Errorf("%w: the certificate needs a read grant for all keys", client.ErrPermissionDenied)
 
 // Configuration is the settings and expiry rules of a cluster.
 type Configuration struct {
