@@ -50,7 +50,8 @@ type Config struct {
 	// new connection reads them again, so a renewal needs no restart.
 	TLSDirectory string
 	// TLS is the alternative to TLSDirectory for certificates that are not in
-	// files. Without either, the connections are plaintext.
+	// files. The server needs the role node here too. Without either,
+	// the connections are plaintext.
 	TLS            *tls.Config
 	CommitProtocol CommitProtocol
 	// RequestTimeout limits a call, retries included, if its context has no

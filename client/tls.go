@@ -15,10 +15,34 @@ func (c *Config) loadCredentials() (err error) {
 	if c.TLS != nil && c.TLSDirectory != "" {
 		return fmt.Errorf("%w: TLS and TLSDirectory=%q are both set", ErrInvalidArgument, c.TLSDirectory)
 	}
+	if c.TLS != nil {
+		c.TLS = requireNodeRole(c.TLS)
+	}
 	if c.credentials, err = certs.Load(c.TLSDirectory); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	return nil
+}
+
+// requireNodeRole returns a copy of config that also refuses a server without the role node.
+func requireNodeRole(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		server := state.PeerCertificates[0]
+		role, err := certs.GetRole(server)
+		if err == nil && role != certs.RoleNode {
+			err = fmt.Errorf("subject=%q has role=%v, expected role=%v", server.Subject, role, certs.RoleNode)
+		}
+		if err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		if verifyConnection == nil {
+			return nil
+		}
+		return verifyConnection(state)
+	}
+	return config
 }
 
 // getTLSConfig returns the configuration of one new connection, or nil for plaintext.

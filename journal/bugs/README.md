@@ -261,6 +261,7 @@ The [design decisions](../README.md) have their own index.
 - [A client behind a load balancer stayed on a slow node](clients/client-behind-load-balancer-stays-on-slow-node.md)
 - [A drained zone failed every call of a client that used host names](clients/client-never-avoids-draining-endpoint-with-another-name.md)
 - [A client that vanished late in a download kept its locks](clients/client-that-vanishes-late-in-a-download-keeps-locks.md)
+- [Python and TypeScript accepted a revoked server, and any role](clients/clients-accept-a-revoked-server.md)
 - [`Close` dropped a healthy connection and made a commit ambiguous](clients/close-drops-healthy-connection.md)
 - [`Close` made commits ambiguous](clients/close-makes-commits-ambiguous.md)
 - [`Connect` failed through an isolated endpoint](clients/connect-fails-through-an-isolated-endpoint.md)
@@ -292,7 +293,12 @@ The [design decisions](../README.md) have their own index.
 - [After a pause, a client's transactions starved on a hot key](clients/paused-client-starves-on-hot-key.md)
 - [Progress frames kept small calls behind a slow upload](clients/progress-frames-keep-small-calls-behind-an-upload.md)
 - [A proxy could repeat or drop a step without a number](clients/proxy-repeats-or-drops-unnumbered-step.md)
+- [Python and TypeScript canceled their own large calls on a slow link](clients/python-and-typescript-cancel-large-calls.md)
+- [Python and TypeScript followed their endpoints into another cluster](clients/python-and-typescript-change-cluster.md)
+- [Python and TypeScript stayed on a failed node behind a balancer](clients/python-and-typescript-stay-on-a-failed-node.md)
+- [The Python client hung after a signal handler, and at exit](clients/python-client-hangs-after-a-signal.md)
 - [The Python client stayed disconnected after all its endpoints were down](clients/python-client-stays-disconnected.md)
+- [A read after an ambiguous Python or TypeScript commit was not final](clients/read-after-ambiguity-is-not-final.md)
 - [A rejected call returned the error of another call](clients/rejected-call-returns-error-of-another-call.md)
 - [Replayed steps were answered out of order](clients/replayed-steps-are-answered-out-of-order.md)
 - [Retried transactions kept a client on a drained node](clients/retried-transactions-keep-client-on-drained-node.md)
@@ -313,6 +319,7 @@ The [design decisions](../README.md) have their own index.
 - [Steps behind a lock wait counted as a slow client](clients/steps-behind-a-lock-wait-count-as-a-slow-client.md)
 - [Stream resets mislead nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)
 - [TypeScript and Python committed after a refused step](clients/transaction-commits-after-a-refused-step.md)
+- [A burst made TypeScript commits ambiguous without a fault](clients/typescript-burst-makes-commits-ambiguous.md)
 - [TypeScript committed what the caller's array held later](clients/typescript-commits-later-contents-of-its-array.md)
 - [TypeScript mapped different strings to one key](clients/typescript-merges-keys-with-unpaired-surrogates.md)
 - [A silent client's locks stayed for 5 seconds](clients/vanished-client-holds-locks-for-5-seconds.md)

@@ -11,6 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, cast
 
+import interrupts
+
 import parakv
 
 Message = dict[str, Any]
@@ -172,6 +174,21 @@ def run_load(client: parakv.Client, request: Message) -> list[float]:
     return latencies
 
 
+def run_burst(client: parakv.Client, keys: list[bytes]) -> list[Message]:
+    barrier = threading.Barrier(len(keys))
+
+    def commit_put(key: bytes) -> Message:
+        barrier.wait()
+        try:
+            client.commit_batch([parakv.put(key, "")])
+        except Exception as error:
+            return encode_error(error)
+        return {}
+
+    with ThreadPoolExecutor(len(keys)) as executor:
+        return list(executor.map(commit_put, keys))
+
+
 def run_request(client: parakv.Client, request: Message) -> Message:
     read_timestamp = int(request["timestamp"])
     match request["call"]:
@@ -194,16 +211,41 @@ def run_request(client: parakv.Client, request: Message) -> Message:
             return {"transactions": collect_changes(client, request)}
         case "load":
             return {"latency_milliseconds": run_load(client, request)}
-    raise ValueError(f"unknown call={request['call']}")
+        case "burst":
+            return {"errors": run_burst(client, decode_keys(request))}
+        case "close":
+            client.close()
+        case "interrupted_batch":
+            seconds = request["duration_milliseconds"] / 1000
+            interrupts.run_until_alarm(lambda: client.commit_batch(iterate_operations(request)), seconds)
+        case "interrupt_at_each_point":
+            interrupts.check_interrupt_at_each_point(client, decode_keys(request)[0])
+        case "close_at_each_point":
+            interrupts.check_close_at_each_point(create_client, decode_keys(request)[0])
+        case "trace_calling_thread":
+            interrupts.check_grpcio_stays_off_the_calling_thread(client, decode_keys(request)[0])
+        case _:
+            raise ValueError(f"unknown call={request['call']}")
+    return {}
 
 
-def serve_requests(config: Message) -> None:
-    output_lock = threading.Lock()
-    client = parakv.Client(
+def create_client() -> parakv.Client:
+    config = json.loads(sys.argv[1])
+    return parakv.Client(
         config["endpoints"],
         tls_directory=config["tls_directory"] or None,
         timeout_seconds=config["timeout_milliseconds"] / 1000,
     )
+
+
+def serve_requests() -> None:
+    output_lock = threading.Lock()
+    try:
+        client = create_client()
+    except ValueError as error:
+        for line in sys.stdin:
+            print(json.dumps({"id": json.loads(line)["id"], "error": encode_error(error)}), flush=True)
+        return
 
     def respond_to_request(request: Message) -> None:
         try:
@@ -214,9 +256,13 @@ def serve_requests(config: Message) -> None:
             print(json.dumps({"id": request["id"]} | response), flush=True)
 
     with client:
-        for line in sys.stdin:
-            threading.Thread(target=respond_to_request, args=(json.loads(line),)).start()
+        for request in map(json.loads, sys.stdin):
+            # Only the main thread runs signal handlers.
+            if request["call"] == "interrupted_batch":
+                respond_to_request(request)
+            else:
+                threading.Thread(target=respond_to_request, args=(request,)).start()
 
 
 if __name__ == "__main__":
-    serve_requests(json.loads(sys.argv[1]))
+    serve_requests()

@@ -1,11 +1,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { ServiceError } from "@grpc/grpc-js";
-import { convertError, isRetryable } from "./errors";
-import { type Change, type DeletionCause, ReadChangesRequest, type ReadChangesResponse } from "./generated/parakv/v1/change_feed";
+import { convertError, isRetryable, RequestError } from "./errors";
+import { type Change, ChangeFeedService, type DeletionCause, ReadChangesRequest, type ReadChangesResponse } from "./generated/parakv/v1/change_feed";
+import { CallLimits, type NodeConnection } from "./node_connection";
 import type { NodePool } from "./node_pool";
 import { type Bytes, encodeBytes } from "./requests";
 
 const resumeDelayMilliseconds = 100;
+/** Three times the interval at which a node promises a response. */
+const responseTimeoutMilliseconds = 3000;
+const maxTimeoutFactor = 10;
 
 export interface ChangeOptions {
   /** The feed has the commits above this timestamp. */
@@ -34,32 +38,56 @@ export function readChanges(pool: NodePool, options: ChangeOptions): AsyncGenera
 }
 
 async function* iterateChanges(pool: NodePool, request: ReadChangesRequest): AsyncGenerator<ChangeEvent> {
-  let position = request.afterTimestamp;
+  const limits = new CallLimits(Infinity);
+  // The failures since the position last advanced.
+  let failureCount = 0;
   for (;;) {
-    const node = pool.selectNode();
-    const stream = node.trackCall(node.changeFeed.readChanges({ ...request, afterTimestamp: position }));
-    // The cancellation below emits an error after the iterator has removed its listener.
-    stream.on("error", () => {});
-    let changes: Change[] = [];
+    pool.checkOpen();
+    // The timeout grows, so that a large response eventually arrives over a slow link.
+    const timeoutMilliseconds = responseTimeoutMilliseconds * Math.min(failureCount + 1, maxTimeoutFactor);
     try {
-      for await (const response of stream as AsyncIterable<ReadChangesResponse>) {
-        for (const transaction of response.transactions) {
-          changes = changes.concat(transaction.changes);
-          if (transaction.isPartial) continue;
-          position = transaction.commitTimestamp;
-          yield { timestamp: position, changes, deletionCause: transaction.deletionCause };
-          changes = [];
-        }
-        if (response.resolvedTimestamp > position) position = response.resolvedTimestamp;
-        yield { timestamp: position, changes: [], stallCause: response.stallCause || undefined };
+      for await (const event of readStream(pool.selectNode(), request, limits, timeoutMilliseconds)) {
+        if (event.timestamp > request.afterTimestamp) [request.afterTimestamp, failureCount] = [event.timestamp, 0];
+        yield { ...event, timestamp: request.afterTimestamp };
       }
-    } catch (caught) {
-      const error = convertError(caught as ServiceError);
-      if (!isRetryable(error)) throw error;
-    } finally {
-      stream.cancel();
+    } catch (error) {
+      if (!(error instanceof RequestError && isRetryable(error))) throw error;
+      if (failureCount > 0) yield { timestamp: request.afterTimestamp, changes: [], stallCause: error.message };
+      failureCount++;
     }
-    if (request.untilTimestamp > 0n && position >= request.untilTimestamp) return;
+    if (request.untilTimestamp > 0n && request.afterTimestamp >= request.untilTimestamp) return;
     await sleep(resumeDelayMilliseconds);
+  }
+}
+
+/** Yields the events of one stream. It has its own timeout, because a gRPC proxy may send the probes to other nodes. */
+async function* readStream(node: NodeConnection, request: ReadChangesRequest, limits: CallLimits, timeoutMilliseconds: number): AsyncGenerator<ChangeEvent> {
+  await node.bindCluster(new CallLimits(timeoutMilliseconds));
+  const message = limits.encodeRequest(ChangeFeedService.readChanges, request);
+  const stream = node.openStream(ChangeFeedService.readChanges, limits);
+  stream.end(message);
+  // The cancellation below emits an error after the iterator has removed its listener.
+  stream.on("error", () => {});
+  const startTimer = () => setTimeout(() => stream.cancel(), timeoutMilliseconds);
+  let timer = startTimer();
+  let changes: Change[] = [];
+  try {
+    for await (const response of stream as AsyncIterable<ReadChangesResponse>) {
+      // The consumer may take any time.
+      clearTimeout(timer);
+      for (const transaction of response.transactions) {
+        changes = changes.concat(transaction.changes);
+        if (transaction.isPartial) continue;
+        yield { timestamp: transaction.commitTimestamp, changes, deletionCause: transaction.deletionCause };
+        changes = [];
+      }
+      yield { timestamp: response.resolvedTimestamp, changes: [], stallCause: response.stallCause || undefined };
+      timer = startTimer();
+    }
+  } catch (error) {
+    throw convertError(error as ServiceError);
+  } finally {
+    clearTimeout(timer);
+    stream.cancel();
   }
 }

@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { isGeneratorObject } from "node:util/types";
 import { credentials } from "@grpc/grpc-js";
+import { CallQueue } from "./call_queue";
 import { type ChangeEvent, type ChangeOptions, readChanges } from "./change_feed";
 import { AmbiguousCommitError, isRetryable, RequestError, TransportError, UnavailableError } from "./errors";
 import {
@@ -10,22 +11,26 @@ import {
   KeyValueService,
   OpenSnapshotRequest,
   type Operation,
-  Outcome,
   type Row,
   TransactionOptions,
 } from "./generated/parakv/v1/key_value";
-import { type NodeConnection, NodePool } from "./node_pool";
+import { CallLimits, type NodeConnection } from "./node_connection";
+import { NodePool } from "./node_pool";
+import { parseOutcome, waitForOutcome } from "./outcome";
 import { type Bytes, copyOperations, encodeBytes, type ScanOptions, scanPages } from "./requests";
+import { createTlsCredentials, type TlsOptions } from "./tls";
 import { type Transaction, TransactionStream } from "./transaction";
 
 const maxBackoffMilliseconds = 200;
+/** The share of its timeout that a call may wait for its turn. A later start would only add a failed attempt to the load. */
+const maxQueueShare = 0.9;
 
 export interface ClientOptions {
   /** HOST:PORT of nodes or load balancers. Failover uses only these. */
   endpoints: string[];
-  /** The PEM contents of ca.crt, tls.crt and tls.key. Without it, connections are plaintext. */
-  tls?: { ca: Buffer; certificate: Buffer; key: Buffer };
-  /** Limits a call with its retries, and separately the resolution of its commit. The default is 10,000. */
+  /** Without it, connections are plaintext. */
+  tls?: TlsOptions;
+  /** Limits a call with its retries. The resolution of its commit may take longer. The default is 10,000. */
   timeoutMilliseconds?: number;
 }
 
@@ -40,6 +45,8 @@ export interface CommitResult {
   balances: (bigint | undefined)[];
 }
 
+type Attempt<Result> = (node: NodeConnection, limits: CallLimits, options: TransactionOptions) => Promise<Result>;
+
 /** Carries a caller's exception through the retry loop, which must not retry it. */
 class CallbackError extends Error {}
 
@@ -50,6 +57,7 @@ function parseBalance(text: string | undefined): bigint | undefined {
 /** A client of one cluster, for any number of concurrent calls. */
 export class Client {
   private readonly pool: NodePool;
+  private readonly callQueue = new CallQueue();
   private readonly timeoutMilliseconds: number;
   private highestCommitTimestamp = 0n;
 
@@ -57,24 +65,24 @@ export class Client {
     if (endpoints.length === 0) throw new RangeError("endpoints must not be empty");
     if (!(timeoutMilliseconds > 0 && timeoutMilliseconds <= 300_000)) throw new RangeError(`timeoutMilliseconds=${timeoutMilliseconds} must be in (0, 300000]`);
     this.timeoutMilliseconds = timeoutMilliseconds;
-    this.pool = new NodePool(endpoints, tls ? credentials.createSsl(tls.ca, tls.key, tls.certificate) : credentials.createInsecure());
+    this.pool = new NodePool(endpoints, tls ? createTlsCredentials(tls) : credentials.createInsecure());
   }
 
   /** Applies operations in order, all or none, at most once. */
   async commitBatch(operations: Operation[]): Promise<CommitResult> {
     const batch = copyOperations(operations);
     if (batch.length === 0) throw new RangeError("operations must not be empty");
-    return this.retryCall(async (node, deadline, options) => {
-      const transactionId = await node.transactionIds.createId(batch[0].key, deadline);
-      const response = node.callUnary(KeyValueService.commitBatch, CommitBatchRequest.create({ transactionId, operations: batch, options }), deadline);
-      return this.resolveCommit(transactionId, batch, response);
+    return this.retryCall(async (node, limits, options) => {
+      const transactionId = await node.transactionIds.createId(batch[0].key, limits);
+      const request = { ...CommitBatchRequest.create({ transactionId, options }), operations: batch };
+      return this.resolveCommit(transactionId, limits.deadline, batch, () => node.callUnary(KeyValueService.commitBatch, request, limits));
     });
   }
 
   /** Runs callback and commits, and repeats both after a retryable abort. An exception from callback rolls back. */
   async runTransaction<Value>(callback: (transaction: Transaction) => Value | Promise<Value>): Promise<CommitResult & { value: Value }> {
-    return this.retryCall(async (node, deadline, options) => {
-      const transaction = new TransactionStream(node, options, deadline);
+    return this.retryCall(async (node, limits, options) => {
+      const transaction = new TransactionStream(node, options, limits);
       try {
         let value: Value;
         try {
@@ -85,7 +93,7 @@ export class Client {
         if (isGeneratorObject(value)) throw new TypeError("callback returned a generator, whose body cannot run in the transaction");
         const transactionId = await transaction.prepareCommit();
         if (!transactionId) return { value, commitTimestamp: 0n, balances: [] };
-        return { value, ...(await this.resolveCommit(transactionId, transaction.operations, transaction.sendCommit(transactionId))) };
+        return { value, ...(await this.resolveCommit(transactionId, transaction.idDeadline, transaction.operations, () => transaction.sendCommit(transactionId))) };
       } finally {
         transaction.close();
       }
@@ -95,18 +103,18 @@ export class Client {
   /** Returns one row per key, from one snapshot. */
   async getRows(keys: Bytes[], { readTimestamp }: ReadOptions = {}): Promise<Row[]> {
     const request = GetRequest.create({ keys: keys.map(encodeBytes), readTimestamp });
-    return (await this.retryCall((node, deadline) => node.callUnary(KeyValueService.get, request, deadline))).rows;
+    return (await this.retryCall((node, limits) => node.callUnary(KeyValueService.get, request, limits))).rows;
   }
 
   /** Yields the rows of a span from one snapshot. The timeout applies to each page. */
   scanRows(options: ScanOptions & ReadOptions): AsyncGenerator<Row> {
     const { readTimestamp = 0n } = options;
-    return scanPages(options, (request) => this.retryCall((node, deadline) => node.callUnary(KeyValueService.scan, { ...request, readTimestamp }, deadline)));
+    return scanPages(options, (request) => this.retryCall((node, limits) => node.callUnary(KeyValueService.scan, { ...request, readTimestamp }, limits)));
   }
 
   /** Returns a timestamp that includes every transaction acknowledged before the call. */
   async openSnapshot(): Promise<bigint> {
-    return (await this.retryCall((node, deadline) => node.callUnary(KeyValueService.openSnapshot, OpenSnapshotRequest.create(), deadline))).readTimestamp;
+    return (await this.retryCall((node, limits) => node.callUnary(KeyValueService.openSnapshot, OpenSnapshotRequest.create(), limits))).readTimestamp;
   }
 
   /** Yields committed transactions in order, each once. It retries until the client is closed. */
@@ -118,10 +126,8 @@ export class Client {
   async getOutcome(transactionId: Buffer): Promise<bigint | undefined> {
     transactionId = encodeBytes(transactionId);
     try {
-      const { outcome, commitTimestamp } = await this.retryCall((node, deadline) => node.callUnary(KeyValueService.getOutcome, { transactionId }, deadline));
-      if (outcome === Outcome.OUTCOME_ABORTED) return undefined;
-      if (outcome !== Outcome.OUTCOME_COMMITTED) throw new Error(`GetOutcome returned ${Outcome[outcome]}`);
-      this.observeCommit(commitTimestamp);
+      const commitTimestamp = parseOutcome(await this.retryCall((node, limits) => node.callUnary(KeyValueService.getOutcome, { transactionId }, limits)));
+      this.observeCommit(commitTimestamp ?? 0n);
       return commitTimestamp;
     } catch (error) {
       // Even a definite failure of the query says nothing about the commit.
@@ -129,7 +135,7 @@ export class Client {
     }
   }
 
-  /** Closes the connections. Commits in progress may fail with AmbiguousCommitError. */
+  /** Ends the calls in progress, and closes the connections once the commits that were sent have their outcomes. */
   close(): void {
     this.pool.close();
   }
@@ -138,36 +144,50 @@ export class Client {
     if (commitTimestamp > this.highestCommitTimestamp) this.highestCommitTimestamp = commitTimestamp;
   }
 
-  /** Awaits response. It throws a RequestError only with proof that transactionId did not commit. */
-  private async resolveCommit(transactionId: Buffer, operations: Operation[], response: Promise<CommitResponse>): Promise<CommitResult> {
-    try {
-      const { commitTimestamp, balances } = await response;
-      this.observeCommit(commitTimestamp);
-      return { commitTimestamp, balances: balances.map((balance) => parseBalance(balance.value)) };
-    } catch (error) {
-      if (!(error instanceof TransportError)) throw error;
-      const commitTimestamp = await this.getOutcome(transactionId);
-      if (commitTimestamp === undefined) throw error;
-      const keys = operations.filter((operation) => operation.withResult).map((operation) => operation.key);
-      // The transaction has committed, so a failed read must not fail the call.
-      const rows = keys.length === 0 ? [] : await this.getRows(keys, { readTimestamp: commitTimestamp }).catch((): Row[] => []);
-      return { commitTimestamp, balances: keys.map((_, index) => parseBalance(rows.at(index)?.value.toString())) };
-    }
+  /** Calls sendCommit. It throws a RequestError only with proof that transactionId did not commit. */
+  private resolveCommit(transactionId: Buffer, idDeadline: number, operations: Operation[], sendCommit: () => Promise<CommitResponse>): Promise<CommitResult> {
+    return this.pool.runCommit(async () => {
+      try {
+        const { commitTimestamp, balances } = await sendCommit();
+        this.observeCommit(commitTimestamp);
+        return { commitTimestamp, balances: balances.map((balance) => parseBalance(balance.value)) };
+      } catch (error) {
+        if (!(error instanceof TransportError)) throw error;
+        const commitTimestamp = await waitForOutcome(this.pool, transactionId, idDeadline, this.timeoutMilliseconds);
+        if (commitTimestamp === undefined) throw error;
+        this.observeCommit(commitTimestamp);
+        return { commitTimestamp, balances: await this.readBalances(operations, commitTimestamp) };
+      }
+    });
   }
 
-  /** Repeats runAttempt on the next node after each retryable error, until the timeout. */
-  private async retryCall<Result>(runAttempt: (node: NodeConnection, deadline: number, options: TransactionOptions) => Promise<Result>): Promise<Result> {
-    const deadline = Date.now() + this.timeoutMilliseconds;
+  private async readBalances(operations: Operation[], readTimestamp: bigint): Promise<(bigint | undefined)[]> {
+    const keys = operations.filter((operation) => operation.withResult).map((operation) => operation.key);
+    // The transaction has committed, so a failed read must not fail the call.
+    const rows = keys.length === 0 ? [] : await this.getRows(keys, { readTimestamp }).catch((): Row[] => []);
+    return keys.map((_, index) => parseBalance(rows.at(index)?.value.toString()));
+  }
+
+  /** Waits for the call's turn, and runs its attempts. */
+  private retryCall<Result>(runAttempt: Attempt<Result>): Promise<Result> {
+    const limits = new CallLimits(this.timeoutMilliseconds);
+    return this.callQueue.runCall(maxQueueShare * this.timeoutMilliseconds, () => this.runAttempts(limits, runAttempt));
+  }
+
+  /** Repeats runAttempt on the next node after each retryable error, until the deadline. */
+  private async runAttempts<Result>(limits: CallLimits, runAttempt: Attempt<Result>): Promise<Result> {
     let priority = 0n;
     for (let attemptCount = 1; ; attemptCount++) {
+      this.pool.checkOpen();
       const node = this.pool.selectNode();
       try {
-        return await runAttempt(node, deadline, TransactionOptions.create({ priority, afterTimestamp: this.highestCommitTimestamp }));
+        await node.bindCluster(limits);
+        return await runAttempt(node, limits, TransactionOptions.create({ priority, afterTimestamp: this.highestCommitTimestamp }));
       } catch (error) {
         if (error instanceof CallbackError) throw error.cause;
         if (error instanceof UnavailableError) node.transactionIds.discardIdentity();
         const backoffMilliseconds = Math.random() * Math.min(2 ** attemptCount, maxBackoffMilliseconds);
-        if (!(error instanceof RequestError) || !isRetryable(error) || Date.now() + backoffMilliseconds >= deadline) throw error;
+        if (!(error instanceof RequestError) || !isRetryable(error) || backoffMilliseconds >= limits.getRemainingMilliseconds()) throw error;
         priority = error.detail.priority || priority;
         await sleep(backoffMilliseconds);
       }

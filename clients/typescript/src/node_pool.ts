@@ -1,99 +1,110 @@
-import { setTimeout as sleep } from "node:timers/promises";
-import type { ChannelCredentials, ClientUnaryCall } from "@grpc/grpc-js";
-import { checkMessageSize, convertError, maxMessageBytes } from "./errors";
-import { ChangeFeedClient } from "./generated/parakv/v1/change_feed";
-import { KeyValueClient } from "./generated/parakv/v1/key_value";
-import { HealthRequest, HealthResponse, ServingStatus } from "./generated/parakv/v1/standard_messages";
-import { TransactionIdSource } from "./transaction_id";
+import type { ChannelCredentials } from "@grpc/grpc-js";
+import { ClusterBinding, NodeConnection, silenceTimeoutMilliseconds, tickMilliseconds } from "./node_connection";
 
-const probeIntervalMilliseconds = 100;
-const probeTimeoutMilliseconds = 750;
-const channelOptions = { "grpc.enable_retries": 0, "grpc.max_receive_message_length": maxMessageBytes, "grpc.max_reconnect_backoff_ms": 1000 };
+const maxReplacementDelayMilliseconds = 8 * silenceTimeoutMilliseconds;
+/** Extends the limits of calls on a silent connection whose node responds on another, because its link is probably slow. */
+const liveNodeTimeoutFactor = 4;
 
-interface UnaryMethod<Request, Response> {
-  path: string;
-  requestSerialize: (request: Request) => Buffer;
-  responseDeserialize: (bytes: Buffer) => Response;
+interface Endpoint {
+  readonly address: string;
+  connection: NodeConnection;
+  /** The time for which connection has not served. */
+  failureMilliseconds: number;
+  /** The failureMilliseconds after which connection is replaced. It grows, so that a slow handshake completes. */
+  replacementDelayMilliseconds: number;
 }
 
-const checkHealth: UnaryMethod<HealthRequest, HealthResponse> = {
-  path: "/grpc.health.v1.Health/Check",
-  requestSerialize: (request) => Buffer.from(HealthRequest.encode(request).finish()),
-  responseDeserialize: (bytes) => HealthResponse.decode(bytes),
-};
-
-/** The channel to one endpoint, and its calls in progress. */
-export class NodeConnection {
-  readonly keyValue: KeyValueClient;
-  readonly changeFeed: ChangeFeedClient;
-  readonly transactionIds = new TransactionIdSource(this);
-  /** False while the node is unresponsive, draining, or isolated from the other zones. */
-  isServing = false;
-  private readonly calls = new Set<ClientUnaryCall>();
-
-  constructor(endpoint: string, credentials: ChannelCredentials) {
-    this.keyValue = new KeyValueClient(endpoint, credentials, channelOptions);
-    this.changeFeed = new ChangeFeedClient(endpoint, credentials, { channelOverride: this.keyValue.getChannel() });
-  }
-
-  /** Registers call for cancelCalls until it ends. */
-  trackCall<Call extends ClientUnaryCall>(call: Call): Call {
-    this.calls.add(call);
-    call.on("status", () => this.calls.delete(call));
-    return call;
-  }
-
-  cancelCalls(): void {
-    for (const call of this.calls) call.cancel();
-  }
-
-  callUnary<Request, Response>(method: UnaryMethod<Request, Response>, request: Request, deadline: number): Promise<Response> {
-    const { path, requestSerialize, responseDeserialize } = method;
-    return new Promise((resolve, reject) => {
-      const message = checkMessageSize(requestSerialize(request));
-      const call = this.keyValue.makeUnaryRequest(path, (bytes: Buffer) => bytes, responseDeserialize, message, { deadline }, (error, response) =>
-        error ? reject(convertError(error)) : resolve(response as Response),
-      );
-      this.trackCall(call);
-    });
-  }
-}
-
-/** Distributes calls over the endpoints that serve, and cancels the calls of one that stops responding to probes. */
+/**
+ * Distributes calls over the endpoints that serve. It replaces a connection that does not, because a load balancer
+ * chooses a node only for a new one. A replaced connection stays open for its calls in progress.
+ */
 export class NodePool {
-  private readonly nodes: NodeConnection[];
+  private readonly binding = new ClusterBinding();
+  private readonly endpoints: Endpoint[];
+  /** The current and the replaced connections. */
+  private readonly connections = new Set<NodeConnection>();
+  private readonly ticker = setInterval(() => this.runTick(), tickMilliseconds).unref();
   private selectionCount = 0;
+  private commitCount = 0;
   private isClosed = false;
 
-  constructor(endpoints: string[], credentials: ChannelCredentials) {
-    this.nodes = endpoints.map((endpoint) => new NodeConnection(endpoint, credentials));
-    for (const node of this.nodes) void this.probeUntilClosed(node);
+  constructor(
+    addresses: string[],
+    private readonly credentials: ChannelCredentials,
+  ) {
+    this.endpoints = addresses.map((address) => ({ address, connection: this.openConnection(address), failureMilliseconds: 0, replacementDelayMilliseconds: silenceTimeoutMilliseconds }));
+    this.runTick();
+  }
+
+  checkOpen(): void {
+    if (this.isClosed) throw new Error("the client is closed");
   }
 
   selectNode(): NodeConnection {
-    if (this.isClosed) throw new Error("the client is closed");
-    const servingNodes = this.nodes.filter((node) => node.isServing);
-    const candidates = servingNodes.length > 0 ? servingNodes : this.nodes;
+    const servingEndpoints = this.endpoints.filter((endpoint) => endpoint.connection.isServing);
+    const candidates = servingEndpoints.length > 0 ? servingEndpoints : this.endpoints;
     this.selectionCount++;
-    return candidates[this.selectionCount % candidates.length];
+    return candidates[this.selectionCount % candidates.length].connection;
+  }
+
+  hasServingNode(): boolean {
+    return this.endpoints.some((endpoint) => endpoint.connection.isServing);
+  }
+
+  /** Keeps the connections open until commit has returned, so that close() does not hide its outcome. */
+  async runCommit<Result>(commit: () => Promise<Result>): Promise<Result> {
+    this.checkOpen();
+    this.commitCount++;
+    try {
+      return await commit();
+    } finally {
+      this.commitCount--;
+      this.closeIfIdle();
+    }
   }
 
   close(): void {
     this.isClosed = true;
-    for (const node of this.nodes) {
-      node.cancelCalls();
-      node.keyValue.close();
+    for (const connection of this.connections) connection.cancelCalls();
+    this.closeIfIdle();
+  }
+
+  private closeIfIdle(): void {
+    if (!this.isClosed || this.commitCount > 0) return;
+    clearInterval(this.ticker);
+    for (const connection of this.connections) connection.close();
+    this.connections.clear();
+  }
+
+  private openConnection(address: string): NodeConnection {
+    const connection = new NodeConnection(address, this.credentials, this.binding);
+    this.connections.add(connection);
+    return connection;
+  }
+
+  private runTick(): void {
+    for (const connection of this.connections) connection.updateHealth();
+    for (const endpoint of this.endpoints) this.replaceFailedConnection(endpoint);
+    const current = this.endpoints.map((endpoint) => endpoint.connection);
+    const servingNodeIds = current.filter((connection) => connection.isServing).map((connection) => connection.nodeId);
+    for (const connection of this.connections) {
+      // Without a serving alternative, cancellation would only abort calls that may still succeed.
+      if (!connection.isServing && servingNodeIds.length > 0) connection.cancelSilentCalls(servingNodeIds.includes(connection.nodeId) ? liveNodeTimeoutFactor : 1);
+      if (current.includes(connection) || connection.hasCalls()) continue;
+      connection.close();
+      this.connections.delete(connection);
     }
   }
 
-  private async probeUntilClosed(node: NodeConnection): Promise<void> {
-    while (!this.isClosed) {
-      const probe = node.callUnary(checkHealth, { service: "parakv.v1.KeyValue" }, Date.now() + probeTimeoutMilliseconds);
-      const health = await probe.catch(() => undefined);
-      node.isServing = health?.status === ServingStatus.SERVING_STATUS_SERVING;
-      // Without a serving alternative, cancellation would only abort calls that may still succeed.
-      if (!health && this.nodes.some((other) => other.isServing)) node.cancelCalls();
-      await sleep(probeIntervalMilliseconds, undefined, { ref: false });
+  private replaceFailedConnection(endpoint: Endpoint): void {
+    if (endpoint.connection.isServing) {
+      endpoint.replacementDelayMilliseconds = 0;
+      return;
     }
+    endpoint.failureMilliseconds += tickMilliseconds;
+    if (endpoint.failureMilliseconds < endpoint.replacementDelayMilliseconds) return;
+    endpoint.connection = this.openConnection(endpoint.address);
+    endpoint.failureMilliseconds = 0;
+    endpoint.replacementDelayMilliseconds = Math.min(2 * endpoint.replacementDelayMilliseconds || silenceTimeoutMilliseconds, maxReplacementDelayMilliseconds);
   }
 }

@@ -1,6 +1,6 @@
 import { setImmediate } from "node:timers/promises";
 import type { ClientDuplexStream, ServiceError } from "@grpc/grpc-js";
-import { checkMessageSize, convertError, TransportError } from "./errors";
+import { convertError, TransportError } from "./errors";
 import {
   type CommitResponse,
   GetRequest,
@@ -11,7 +11,7 @@ import {
   TransactionStep,
   type TransactionStepResponse,
 } from "./generated/parakv/v1/key_value";
-import type { NodeConnection } from "./node_pool";
+import type { CallLimits, NodeConnection } from "./node_connection";
 import { type Bytes, copyOperations, encodeBytes, type ScanOptions, scanPages } from "./requests";
 
 const lateStepMessage = "the transaction was used after its callback returned";
@@ -30,6 +30,8 @@ export class TransactionStream implements Transaction {
   readonly operations: Operation[] = [];
   /** The first error of a step or of the stream. Every later step fails with it. */
   failure?: Error;
+  /** The value of performance.now() by which the deadline in the transaction's ID has passed. */
+  idDeadline = 0;
   private stream?: ClientDuplexStream<Buffer, TransactionStepResponse>;
   private readonly pendingSteps: { resolve: (response: TransactionStepResponse) => void; reject: (error: Error) => void }[] = [];
   private firstResponse?: Promise<TransactionStepResponse>;
@@ -41,7 +43,7 @@ export class TransactionStream implements Transaction {
   constructor(
     private readonly node: NodeConnection,
     private readonly options: TransactionOptions,
-    private readonly deadline: number,
+    private readonly limits: CallLimits,
   ) {}
 
   async getRows(keys: Bytes[], options: { forUpdate?: boolean } = {}): Promise<Row[]> {
@@ -98,8 +100,10 @@ export class TransactionStream implements Transaction {
   }
 
   private openStream(): ClientDuplexStream<Buffer, TransactionStepResponse> {
-    const { path, responseDeserialize } = KeyValueService.transact;
-    const stream = this.node.trackCall(this.node.keyValue.makeBidiStreamRequest(path, (bytes: Buffer) => bytes, responseDeserialize, { deadline: this.deadline }));
+    const remainingMilliseconds = this.limits.getRemainingMilliseconds();
+    const stream = this.node.openStream(KeyValueService.transact, this.limits);
+    // The node counts the timeout from the stream's arrival, which precedes its first response.
+    stream.once("data", () => (this.idDeadline = performance.now() + remainingMilliseconds));
     stream.on("data", (response: TransactionStepResponse) => this.pendingSteps.shift()?.resolve(response));
     stream.on("error", (error: ServiceError) => this.failSteps(convertError(error)));
     stream.on("end", () => this.failSteps(new TransportError("the Transact stream ended without a response")));
@@ -115,7 +119,7 @@ export class TransactionStream implements Transaction {
     const response = new Promise<TransactionStepResponse>((resolve, reject) => this.pendingSteps.push({ resolve, reject }));
     this.firstResponse ??= response;
     try {
-      const message = checkMessageSize(KeyValueService.transact.requestSerialize(step));
+      const message = this.limits.encodeRequest(KeyValueService.transact, step);
       this.stream ??= this.openStream();
       this.stream.write(message);
     } catch (error) {

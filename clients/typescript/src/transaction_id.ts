@@ -1,7 +1,7 @@
 import { randomFillSync } from "node:crypto";
 import { crc32 } from "node:zlib";
-import { type GetClusterResponse, KeyValueService } from "./generated/parakv/v1/key_value";
-import type { NodeConnection } from "./node_pool";
+import type { GetClusterResponse } from "./generated/parakv/v1/key_value";
+import type { CallLimits, NodeConnection } from "./node_connection";
 
 const identityLifetimeMilliseconds = 1000;
 const maxRecordKeyBytes = 4096;
@@ -18,15 +18,15 @@ export class TransactionIdSource {
 
   constructor(private readonly node: NodeConnection) {}
 
-  async createId(key: Buffer, deadline: number): Promise<Buffer> {
+  async createId(key: Buffer, limits: CallLimits): Promise<Buffer> {
     let { identity } = this;
     if (!identity || performance.now() - identity.receiveTime > identityLifetimeMilliseconds) {
-      const cluster = await this.node.callUnary(KeyValueService.getCluster, {}, deadline);
+      const cluster = await this.node.getCluster(limits);
       identity = { cluster, receiveTime: performance.now() };
       this.identity = identity;
     }
     const { clusterId, clusterTime, nodeId, incarnation } = identity.cluster;
-    const offsetMilliseconds = performance.now() - identity.receiveTime + (deadline - Date.now());
+    const offsetMilliseconds = limits.deadline - identity.receiveTime;
     const deadlineMicroseconds = (clusterTime >> 12n) + BigInt(Math.floor(offsetMilliseconds * 1000));
     // The node reports a longer key as the operation's error.
     const recordKey = key.subarray(0, maxRecordKeyBytes);

@@ -1,5 +1,5 @@
 // The driver of the conformance suite. internal/harness/conformance/protocol_test.go defines its messages.
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import * as parakv from "parakv";
@@ -39,11 +39,18 @@ class CallbackError extends Error {}
 
 const config = JSON.parse(process.argv[2]) as { endpoints: string[]; tls_directory: string; timeout_milliseconds: number };
 const readTlsFile = (name: string) => readFileSync(join(config.tls_directory, name));
-const client = new parakv.Client({
-  endpoints: config.endpoints,
-  timeoutMilliseconds: config.timeout_milliseconds,
-  tls: config.tls_directory ? { ca: readTlsFile("ca.crt"), certificate: readTlsFile("tls.crt"), key: readTlsFile("tls.key") } : undefined,
-});
+const revocationList = config.tls_directory && existsSync(join(config.tls_directory, "ca.crl")) ? readTlsFile("ca.crl") : undefined;
+let client: parakv.Client;
+let configError: Error | undefined;
+try {
+  client = new parakv.Client({
+    endpoints: config.endpoints,
+    timeoutMilliseconds: config.timeout_milliseconds,
+    tls: config.tls_directory ? { ca: readTlsFile("ca.crt"), certificate: readTlsFile("tls.crt"), key: readTlsFile("tls.key"), revocationList } : undefined,
+  });
+} catch (error) {
+  configError = error as Error;
+}
 
 const decodeBytes = (text: string) => Buffer.from(text, "base64");
 const decodeBound = (text?: string) => (text === undefined ? undefined : BigInt(text));
@@ -158,6 +165,7 @@ async function runLoad(request: Request): Promise<number[]> {
 }
 
 async function runRequest(request: Request): Promise<object> {
+  if (configError) throw configError;
   const readTimestamp = BigInt(request.timestamp);
   switch (request.call) {
     case "batch":
@@ -182,6 +190,11 @@ async function runRequest(request: Request): Promise<object> {
       return { timestamp: String((await client.getOutcome(decodeBytes(request.transaction_id))) ?? 0n) };
     case "changes":
       return { transactions: await collectChanges(request) };
+    case "close":
+      client.close();
+      return {};
+    case "burst":
+      return { errors: await Promise.all(request.keys.map((key) => client.commitBatch([parakv.put(decodeBytes(key), "")]).then(() => ({}), encodeError))) };
     case "load":
       return { latency_milliseconds: await runLoad(request) };
     default:
@@ -196,4 +209,4 @@ createInterface({ input: process.stdin })
       .catch((error: unknown) => ({ error: encodeError(error) }))
       .then((response) => console.log(JSON.stringify({ id: request.id, ...response })));
   })
-  .on("close", () => client.close());
+  .on("close", () => client?.close());

@@ -4,6 +4,6 @@
 // client. The Go client's driver runs in the test's process, so `go test` needs only Go. The flag -driver adds
 // a process that speaks the same protocol; .ci/tests/clients-test.sh passes those of TypeScript and Python.
 //
-// Faults come from a gRPC proxy (proxy_test.go) and from signals to node processes (ledger_test.go).
+// Faults come from a gRPC proxy (proxy_test.go), a TCP proxy (tcp_proxy_test.go) and signals to nodes (ledger_test.go).
 // defects_test.go proves that the cases fail for a client with a known defect.
 package conformance

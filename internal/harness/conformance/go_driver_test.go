@@ -31,9 +31,11 @@ func startGoDriver(t testing.TB, config driverConfig) driver {
 	isProxied := len(config.Endpoints) == 1
 	db, err := client.Connect(t.Context(), client.Config{
 		Endpoints: config.Endpoints, TLSDirectory: config.TLSDirectory, RequestTimeout: timeout, TransactionTimeout: timeout,
-		DisableDiscovery: isProxied, DisableDirectStream: isProxied,
+		DisableDiscovery: isProxied || config.DisablesDiscovery, DisableDirectStream: isProxied,
 	})
-	checkNoError(t, err)
+	if err != nil {
+		return func(request) response { return response{Error: encodeError(err)} }
+	}
 	t.Cleanup(func() { db.Close() })
 	return func(sent request) response {
 		result, err := goDriver{t.Context(), db}.runRequest(sent)
@@ -79,6 +81,10 @@ func (d goDriver) runRequest(sent request) (result response, err error) {
 		return response{Timestamp: uint64(outcome.CommitTimestamp)}, err
 	case "changes":
 		result.Transactions, err = d.collectChanges(sent)
+	case "close":
+		err = d.db.Close()
+	case "burst":
+		result.Errors = d.runBurst(decodeKeys(sent.Keys))
 	case "load":
 		result.LatencyMilliseconds, err = d.runLoad(sent)
 	default:
@@ -175,6 +181,20 @@ func (d goDriver) collectChanges(sent request) (transactions [][]row, _ error) {
 		}
 	}
 	return transactions, nil
+}
+
+func (d goDriver) runBurst(keys [][]byte) []callError {
+	failures := make([]callError, len(keys))
+	var workers sync.WaitGroup
+	for index, key := range keys {
+		workers.Go(func() {
+			if _, err := d.db.Put(d.ctx, key, nil); err != nil {
+				failures[index] = encodeError(err)
+			}
+		})
+	}
+	workers.Wait()
+	return failures
 }
 
 func (d goDriver) runLoad(sent request) ([]float64, error) {

@@ -34,13 +34,15 @@ func TestLedgerIsExactWhileANodeIsDead(t *testing.T) {
 }
 
 func TestLedgerIsExactWhileANodeIsIsolated(t *testing.T) {
-	runNodeFault(t,
-		func(cluster *localcluster.Cluster, ctx context.Context, nodes []localcluster.Node) error {
-			return cluster.Partition(ctx, nodes, false)
-		},
-		func(cluster *localcluster.Cluster, ctx context.Context, _ []localcluster.Node) error {
-			return cluster.Heal(ctx)
-		})
+	runNodeFault(t, isolateNodes, healPartition)
+}
+
+func isolateNodes(cluster *localcluster.Cluster, ctx context.Context, nodes []localcluster.Node) error {
+	return cluster.Partition(ctx, nodes, false)
+}
+
+func healPartition(cluster *localcluster.Cluster, ctx context.Context, _ []localcluster.Node) error {
+	return cluster.Heal(ctx)
 }
 
 func TestLedgerIsExactBehindALossyProxy(t *testing.T) {

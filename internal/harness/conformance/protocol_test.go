@@ -4,10 +4,13 @@ import "encoding/base64"
 
 // A driver process gets a driverConfig as its last argument. It reads one request per line from its standard
 // input, runs them concurrently, and writes one response per line. Integers above 32 bits are decimal strings.
+// If its client refuses the configuration, that error is the response to every request.
 type driverConfig struct {
 	Endpoints           []string `json:"endpoints"`
 	TLSDirectory        string   `json:"tls_directory"`
 	TimeoutMilliseconds int64    `json:"timeout_milliseconds"`
+	// DisablesDiscovery keeps the Go client from bypassing proxies. The others have no discovery.
+	DisablesDiscovery bool `json:"-"`
 }
 
 // binary is a key or a value, which is base64 in JSON.
@@ -39,8 +42,8 @@ type operation struct {
 
 type request struct {
 	ID int `json:"id"`
-	// Call is batch, transaction, get, scan, snapshot, outcome, changes, load, or
-	// generator_transaction, whose callback is a generator function.
+	// Call is batch, transaction, get, scan, snapshot, outcome, changes, load, close, burst, which puts all Keys at
+	// once in a batch each, generator_transaction, whose callback is a generator function, or one of signals_test.go.
 	Call       string      `json:"call"`
 	Operations []operation `json:"operations"`
 	// Steps are the body of a transaction. Their Call is batch, get (for update), get_ignoring_error, scan,
@@ -90,6 +93,8 @@ type response struct {
 	Rows                []row     `json:"rows"`
 	Transactions        [][]row   `json:"transactions"`
 	LatencyMilliseconds []float64 `json:"latency_milliseconds"`
+	// Errors has the result of each call of a burst.
+	Errors []callError `json:"errors"`
 }
 
 // driver runs a request on one client. It is safe for concurrent use.

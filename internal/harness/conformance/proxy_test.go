@@ -24,6 +24,9 @@ const maxProxyMessageBytes = 64 << 20
 // errLost is the indefinite status of a call whose message the proxy has dropped.
 var errLost = status.Error(codes.Unavailable, "the proxy dropped a message")
 
+// errStalled makes the proxy drop a message and leave its call open, as a paused node would.
+var errStalled = errors.New("the proxy stalled a call")
+
 // messageFilter sees each request and response in turn. An error drops the message, and becomes its call's status.
 type messageFilter func(proto.Message) error
 
@@ -78,7 +81,11 @@ func (p *proxy) forwardCall(_ any, downstream grpc.ServerStream) error {
 		callErrors <- err
 	}()
 	go func() { callErrors <- p.copyMessages(method.Output(), upstream.RecvMsg, downstream.SendMsg) }()
-	return <-callErrors
+	err = <-callErrors
+	if errors.Is(err, errStalled) {
+		<-downstream.Context().Done()
+	}
+	return err
 }
 
 // copyMessages returns nil at the end of either stream.

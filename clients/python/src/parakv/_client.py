@@ -12,6 +12,7 @@ from typing import Generic, Self, TypeVar
 
 from google.protobuf.message import Message
 
+from parakv._call_limits import CallLimits
 from parakv._change_feed import ChangeEvent, read_changes
 from parakv._errors import (
     RETRYABLE_ERRORS,
@@ -21,13 +22,15 @@ from parakv._errors import (
     TransportError,
     UnavailableError,
 )
-from parakv._node_pool import NodeConnection, NodePool, Response
+from parakv._node_connection import SERVICE_PATH, NodeConnection, Response
+from parakv._node_pool import NodePool
+from parakv._outcome import MAX_OVERRUN_SECONDS, query_outcome, wait_for_outcome
 from parakv._requests import Bytes, copy_operations, encode_keys, encode_span, scan_pages
+from parakv._tls import TlsIdentity
 from parakv._transaction import Transaction, TransactionStream
 from parakv.v1 import key_value_pb2 as api
 from parakv.v1.change_feed_pb2 import ReadChangesRequest
 
-_SERVICE_PATH = "/parakv.v1.KeyValue/"
 _MAX_BACKOFF_SECONDS = 0.2
 
 Value = TypeVar("Value")
@@ -62,8 +65,8 @@ def _parse_balance(text: bytes) -> int | None:
 class Client:
     """A client of one cluster, for any number of threads. Create it after any fork.
 
-    endpoints are the HOST:PORT of nodes or load balancers. tls_directory has ca.crt, tls.crt and tls.key.
-    timeout_seconds limits a call with its retries, and separately the resolution of its commit.
+    endpoints are the HOST:PORT of nodes or load balancers. tls_directory has ca.crt, tls.crt, tls.key and
+    any ca.crl. timeout_seconds limits a call with its retries. The resolution of its commit may take longer.
     """
 
     def __init__(
@@ -74,8 +77,10 @@ class Client:
         if not 0 < timeout_seconds <= 300:
             raise ValueError(f"timeout_seconds={timeout_seconds} must be in (0, 300]")
         self._timeout_seconds = timeout_seconds
-        self._pool = NodePool(endpoints, tls_directory)
-        self._timestamp_lock = threading.Lock()
+        self._pool = NodePool(endpoints, None if tls_directory is None else TlsIdentity(Path(tls_directory)))
+        self._deadline_by_interrupted_id: dict[bytes, float] = {}
+        # It is reentrant, because a signal handler may commit.
+        self._timestamp_lock = threading.RLock()
         self._highest_commit_timestamp = 0
 
     def __enter__(self) -> Self:
@@ -85,7 +90,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close the connections. Commits in progress may raise AmbiguousCommitError."""
+        """End the calls in progress, and close the connections once the commits that were sent have their outcomes."""
         self._pool.close()
 
     def commit_batch(self, operations: Iterable[api.Operation]) -> CommitResult:
@@ -94,13 +99,14 @@ class Client:
         if not batch:
             raise ValueError("operations must not be empty")
 
-        def run_attempt(node: NodeConnection, deadline: float, options: api.TransactionOptions) -> CommitResult:
-            transaction_id = node.transaction_ids.create_id(batch[0].key, deadline)
+        def run_attempt(node: NodeConnection, limits: CallLimits, options: api.TransactionOptions) -> CommitResult:
+            transaction_id = node.transaction_ids.create_id(batch[0].key, limits)
             request = api.CommitBatchRequest(transaction_id=transaction_id, operations=batch, options=options)
             return self._resolve_commit(
                 transaction_id,
+                limits.deadline,
                 batch,
-                lambda: node.call_unary(_SERVICE_PATH + "CommitBatch", request, api.CommitResponse, deadline),
+                lambda: node.call_unary(SERVICE_PATH + "CommitBatch", request, api.CommitResponse, limits),
             )
 
         return self._retry_attempts(run_attempt)
@@ -109,9 +115,9 @@ class Client:
         """Run callback and commit, and repeat both after a retryable abort. An exception from callback rolls back."""
 
         def run_attempt(
-            node: NodeConnection, deadline: float, options: api.TransactionOptions
+            node: NodeConnection, limits: CallLimits, options: api.TransactionOptions
         ) -> TransactionResult[Value]:
-            with closing(TransactionStream(node, options, deadline)) as transaction:
+            with closing(TransactionStream(node, options, limits)) as transaction:
                 try:
                     value = callback(transaction)
                 except Exception as error:
@@ -123,7 +129,9 @@ class Client:
                 transaction_id = transaction.prepare_commit()
                 if not transaction_id:
                     return TransactionResult(0, [], value)
-                result = self._resolve_commit(transaction_id, transaction.operations, transaction.send_commit)
+                result = self._resolve_commit(
+                    transaction_id, transaction.id_deadline, transaction.operations, transaction.send_commit
+                )
                 return TransactionResult(result.commit_timestamp, result.balances, value)
 
         try:
@@ -165,38 +173,51 @@ class Client:
 
     def get_outcome(self, transaction_id: bytes) -> int | None:
         """Return the commit timestamp of transaction_id, or None if it is aborted. It aborts an undecided one."""
-        request = api.GetOutcomeRequest(transaction_id=transaction_id)
         try:
-            response = self._retry_unary("GetOutcome", request, api.GetOutcomeResponse)
-        except Exception as error:
+            commit_timestamp = self._retry_attempts(lambda node, limits, _: query_outcome(node, transaction_id, limits))
+        except (RequestError, ClientClosedError) as error:
             # Even a definite failure of the query says nothing about the commit.
             raise AmbiguousCommitError(transaction_id) from error
-        if response.outcome == api.OUTCOME_ABORTED:
-            return None
-        if response.outcome != api.OUTCOME_COMMITTED:
-            raise AmbiguousCommitError(transaction_id)
-        self._observe_commit(response.commit_timestamp)
-        return response.commit_timestamp
+        self._observe_commit(commit_timestamp or 0)
+        return commit_timestamp
 
     def _observe_commit(self, commit_timestamp: int) -> None:
         with self._timestamp_lock:
             self._highest_commit_timestamp = max(self._highest_commit_timestamp, commit_timestamp)
 
     def _resolve_commit(
-        self, transaction_id: bytes, operations: list[api.Operation], send_commit: Callable[[], api.CommitResponse]
+        self,
+        transaction_id: bytes,
+        id_deadline: float,
+        operations: list[api.Operation],
+        send_commit: Callable[[], api.CommitResponse],
     ) -> CommitResult:
         """Call send_commit. Raise a RequestError only with proof that transaction_id did not commit."""
-        try:
-            response = send_commit()
-        except TransportError:
-            commit_timestamp = self.get_outcome(transaction_id)
-            if commit_timestamp is None:
+        with self._pool.track_commit(id_deadline + self._timeout_seconds + MAX_OVERRUN_SECONDS):
+            try:
+                try:
+                    response = send_commit()
+                except TransportError:
+                    commit_timestamp = wait_for_outcome(self._pool, transaction_id, id_deadline, self._timeout_seconds)
+                    if commit_timestamp is None:
+                        raise
+                    self._observe_commit(commit_timestamp)
+                    return CommitResult(commit_timestamp, self._read_balances(operations, commit_timestamp))
+            except BaseException as error:
+                if not isinstance(error, RequestError | AmbiguousCommitError):
+                    self._deadline_by_interrupted_id[transaction_id] = id_deadline
                 raise
-            return CommitResult(commit_timestamp, self._read_balances(operations, commit_timestamp))
         self._observe_commit(response.commit_timestamp)
         return CommitResult(
             response.commit_timestamp, [_parse_balance(balance.value.encode()) for balance in response.balances]
         )
+
+    def _settle_interrupted_commits(self, node: NodeConnection, limits: CallLimits) -> None:
+        """Decide the commits that a signal handler's exception has left open, so that none lands after a later read."""
+        for transaction_id, id_deadline in self._deadline_by_interrupted_id.copy().items():
+            if time.monotonic() < id_deadline:
+                self._observe_commit(query_outcome(node, transaction_id, limits) or 0)
+            self._deadline_by_interrupted_id.pop(transaction_id, None)
 
     def _read_balances(self, operations: list[api.Operation], commit_timestamp: int) -> list[int | None]:
         keys = [operation.key for operation in operations if operation.with_result]
@@ -209,25 +230,30 @@ class Client:
 
     def _retry_unary(self, method_name: str, request: Message, response_class: type[Response]) -> Response:
         return self._retry_attempts(
-            lambda node, deadline, _: node.call_unary(_SERVICE_PATH + method_name, request, response_class, deadline)
+            lambda node, limits, _: node.call_unary(SERVICE_PATH + method_name, request, response_class, limits)
         )
 
-    def _retry_attempts(self, run_attempt: Callable[[NodeConnection, float, api.TransactionOptions], Value]) -> Value:
+    def _retry_attempts(
+        self, run_attempt: Callable[[NodeConnection, CallLimits, api.TransactionOptions], Value]
+    ) -> Value:
         """Repeat run_attempt on the next node after each retryable error, until the timeout."""
-        deadline = time.monotonic() + self._timeout_seconds
+        limits = CallLimits(self._timeout_seconds)
         priority = 0
         max_backoff_seconds = 0.001
         while True:
-            options = api.TransactionOptions(priority=priority, after_timestamp=self._highest_commit_timestamp)
+            self._pool.check_open()
             node = self._pool.select_node()
             try:
-                return run_attempt(node, deadline, options)
+                node.bind_cluster(limits)
+                self._settle_interrupted_commits(node, limits)
+                options = api.TransactionOptions(priority=priority, after_timestamp=self._highest_commit_timestamp)
+                return run_attempt(node, limits, options)
             except RETRYABLE_ERRORS as error:
                 if isinstance(error, UnavailableError):
                     node.transaction_ids.discard_identity()
                 max_backoff_seconds = min(2 * max_backoff_seconds, _MAX_BACKOFF_SECONDS)
                 backoff_seconds = random.uniform(0, max_backoff_seconds)
-                if time.monotonic() + backoff_seconds >= deadline:
+                if backoff_seconds >= limits.get_remaining_seconds():
                     raise
                 priority = error.detail.priority or priority
             time.sleep(backoff_seconds)

@@ -1,13 +1,15 @@
 """Interactive transactions."""
 
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from queue import SimpleQueue
 from typing import Protocol
 
+from parakv._call_limits import CallLimits
 from parakv._errors import convert_status
-from parakv._node_pool import NodeConnection, encode_message
+from parakv._node_connection import SERVICE_PATH, NodeConnection
 from parakv._requests import Bytes, copy_operations, encode_keys, encode_span, scan_pages
 from parakv.v1 import key_value_pb2 as api
 
@@ -30,17 +32,18 @@ class Transaction(Protocol):
 class TransactionStream:
     """Runs a Transaction on one Transact stream."""
 
-    def __init__(self, node: NodeConnection, options: api.TransactionOptions, deadline: float) -> None:
+    def __init__(self, node: NodeConnection, options: api.TransactionOptions, limits: CallLimits) -> None:
         self.operations: list[api.Operation] = []
         # The first error of a step. Every later step raises it.
         self.failure: BaseException | None = None
+        # The value of time.monotonic() by which the deadline in the transaction's ID has passed.
+        self.id_deadline = 0.0
         self._options = options
+        self._limits = limits
         self._requests: SimpleQueue[bytes] = SimpleQueue()
         # No step is empty, so b"" closes the sending side.
         requests = iter(self._requests.get, b"")
-        self._responses = node.call_stream(
-            "/parakv.v1.KeyValue/Transact", requests, api.TransactionStepResponse, deadline
-        )
+        self._responses = node.call_stream(SERVICE_PATH + "Transact", requests, api.TransactionStepResponse, limits)
         self._transaction_id = b""
         self._sent_operation_count = 0
         self._step_count = 0
@@ -118,11 +121,15 @@ class TransactionStream:
             step.begin.options.CopyFrom(self._options)
         step.operations.extend(self.operations[self._sent_operation_count :])
         self._sent_operation_count += len(step.operations)
-        self._requests.put(encode_message(step))
+        self._requests.put(self._limits.encode_request(step))
         if step.HasField("commit"):
             self._requests.put(b"")
+        remaining_seconds = self._limits.get_remaining_seconds()
         response = next(self._responses, None)
         if response is None:
             raise convert_status("UNAVAILABLE", "the Transact stream ended without a response")
-        self._transaction_id = self._transaction_id or response.transaction_id
+        if not self._transaction_id:
+            self._transaction_id = response.transaction_id
+            # The node counts the timeout from the stream's arrival, which precedes its first response.
+            self.id_deadline = time.monotonic() + remaining_seconds
         return response

@@ -6,6 +6,7 @@ import time
 import zlib
 from collections.abc import Callable
 
+from parakv._call_limits import CallLimits
 from parakv.v1.key_value_pb2 import GetClusterResponse
 
 _IDENTITY_LIFETIME_SECONDS = 1
@@ -13,20 +14,20 @@ _MAX_RECORD_KEY_BYTES = 4096
 
 
 class TransactionIdSource:
-    """Builds IDs from a recent result of get_cluster(deadline)."""
+    """Builds IDs from a recent result of get_cluster(limits)."""
 
-    def __init__(self, get_cluster: Callable[[float], GetClusterResponse]) -> None:
+    def __init__(self, get_cluster: Callable[[CallLimits], GetClusterResponse]) -> None:
         self._get_cluster = get_cluster
         # The response and the time of its receipt. Threads replace the tuple whole, so it needs no lock.
         self._identity: tuple[GetClusterResponse, float] | None = None
 
-    def create_id(self, key: bytes, deadline: float) -> bytes:
+    def create_id(self, key: bytes, limits: CallLimits) -> bytes:
         identity = self._identity
         if identity is None or time.monotonic() - identity[1] > _IDENTITY_LIFETIME_SECONDS:
-            identity = (self._get_cluster(deadline), time.monotonic())
+            identity = (self._get_cluster(limits), time.monotonic())
             self._identity = identity
         cluster, receive_time = identity
-        deadline_microseconds = (cluster.cluster_time >> 12) + int((deadline - receive_time) * 1e6)
+        deadline_microseconds = (cluster.cluster_time >> 12) + int((limits.deadline - receive_time) * 1e6)
         deadline_timestamp = deadline_microseconds << 12 | cluster.node_id
         header = struct.pack(">BQQ8sI", 1, cluster.cluster_id, deadline_timestamp, os.urandom(8), cluster.incarnation)
         # The node reports a longer key as the operation's error.

@@ -1,0 +1,176 @@
+"""One connection to an endpoint: the calls on it, and its health."""
+
+import math
+from collections.abc import Callable, Generator, Iterator
+from queue import Empty, SimpleQueue
+from typing import TypeVar
+
+from google.protobuf.message import DecodeError, Message
+
+from parakv._call_limits import SILENCE_TIMEOUT_SECONDS, CallLimits
+from parakv._channel import Call, Channel, Result
+from parakv._errors import RequestError, TransportError, convert_status
+from parakv._transaction_id import TransactionIdSource
+from parakv._worker import TICK_SECONDS, Worker
+from parakv.v1 import key_value_pb2 as api
+from parakv.v1.standard_messages_pb2 import SERVING_STATUS_SERVING, HealthRequest, HealthResponse
+
+SERVICE_PATH = "/parakv.v1.KeyValue/"
+_CLUSTER_ID_KEY = "parakv-cluster-id"
+
+Response = TypeVar("Response", bound=Message)
+Metadata = dict[str, str]
+
+
+class NodeConnection:
+    """metadata is shared by a client's connections, and binds them to the first cluster that responds."""
+
+    def __init__(self, channel: Channel, worker: Worker, metadata: Metadata) -> None:
+        self._channel = channel
+        self._worker = worker
+        self._metadata = metadata
+        self._probe: Call | None = None
+        self._probe_count = 0
+        # The time for which neither the probe in progress nor a call ahead of it has had a response.
+        self._silence_seconds = 0.0
+        # False while the node is unresponsive, draining, or isolated from the other zones.
+        self.is_serving = False
+        # The node that answered the latest GetCluster.
+        self.node_id: int | None = None
+        self.transaction_ids = TransactionIdSource(self._get_cluster)
+
+    # Any thread may call these methods.
+
+    def call_unary(self, path: str, request: Message, response_class: type[Response], limits: CallLimits) -> Response:
+        results: SimpleQueue[Result] = SimpleQueue()
+        probe_count = self._probe_count
+
+        def handle_result(result: Result) -> None:
+            # Only a gRPC proxy answers later calls while the probe waits, and then one of its nodes is silent.
+            if probe_count < self._probe_count and not isinstance(result, TransportError):
+                self._silence_seconds = 0
+            results.put(result)
+
+        call = Call(path, limits.encode_request(request), limits, handle_result)
+        try:
+            self._submit_call(call)
+            return response_class.FromString(_wait_for_response(results, limits.get_remaining_seconds()) or b"")
+        except BaseException:
+            self._submit_cancellation(call)
+            raise
+
+    def call_stream(
+        self,
+        path: str,
+        requests: Iterator[bytes],
+        response_class: type[Response],
+        limits: CallLimits,
+        response_timeout_seconds: float = math.inf,
+    ) -> Generator[Response, None, None]:
+        """Yield the responses. The call starts at the first next(), and close() cancels it."""
+        results: SimpleQueue[Result] = SimpleQueue()
+        call = Call(path, requests, limits, results.put)
+        try:
+            self._submit_call(call)
+            while True:
+                call.read_permits.put(True)
+                data = _wait_for_response(results, min(limits.get_remaining_seconds(), response_timeout_seconds))
+                if data is None:
+                    return
+                yield response_class.FromString(data)
+        finally:
+            self._submit_cancellation(call)
+
+    def bind_cluster(self, limits: CallLimits) -> None:
+        """Must precede a client's other calls, so that each has the ID of its cluster."""
+        if not self._metadata:
+            self._get_cluster(limits)
+
+    def _get_cluster(self, limits: CallLimits) -> api.GetClusterResponse:
+        cluster = self.call_unary(SERVICE_PATH + "GetCluster", api.GetClusterRequest(), api.GetClusterResponse, limits)
+        self._observe_cluster(cluster)
+        return cluster
+
+    def _observe_cluster(self, cluster: api.GetClusterResponse) -> None:
+        cluster_id = f"{cluster.cluster_id:016x}"
+        expected_id = self._metadata.setdefault(_CLUSTER_ID_KEY, cluster_id)
+        if cluster_id != expected_id:
+            raise convert_status("UNAVAILABLE", f"the node is in {cluster_id=!s}, expected cluster_id={expected_id}")
+        self.node_id = cluster.node_id
+
+    def _submit_call(self, call: Call) -> None:
+        if not self._worker.submit_task(lambda: self._start_call(call)):
+            raise convert_status("CANCELLED", "the client is closed")
+
+    def _submit_cancellation(self, call: Call) -> None:
+        self._worker.submit_task(lambda: self._channel.cancel_call(call, "the caller has left"))
+
+    # Only the worker may call these methods.
+
+    def update_health(self) -> None:
+        """Runs once per tick. Silence is counted in ticks, so that a stall of this process is not the node's."""
+        if self._probe is not None:
+            self._silence_seconds += TICK_SECONDS
+            self.is_serving = self.is_serving and self._silence_seconds < SILENCE_TIMEOUT_SECONDS
+        elif self.node_id is None:
+            self._start_probe(SERVICE_PATH + "GetCluster", api.GetClusterRequest(), self._handle_cluster)
+        else:
+            self._start_health_check()
+
+    def cancel_silent_calls(self, timeout_factor: int) -> None:
+        """Cancel each call whose limit, multiplied by timeout_factor, the silence has reached."""
+        for call in self.list_calls():
+            if self._silence_seconds >= timeout_factor * (call.limits.silence_seconds + call.limits.upload_seconds):
+                call.limits.silence_seconds *= 2
+                self._channel.cancel_call(call, "the node is unresponsive")
+
+    def cancel_calls(self) -> None:
+        for call in self.list_calls():
+            self._channel.cancel_call(call, "the client is closed")
+
+    def list_calls(self) -> list[Call]:
+        """Return the calls in progress, without the probe."""
+        return [call for call in self._channel.list_calls() if call is not self._probe]
+
+    def close(self) -> None:
+        self._channel.close()
+
+    def _start_call(self, call: Call) -> None:
+        self._channel.start_call(call, list(self._metadata.items()))
+
+    def _start_probe(self, path: str, request: Message, handle_response: Callable[[bytes], None]) -> None:
+        def handle_result(result: Result) -> None:
+            self._probe, self._silence_seconds = None, 0
+            try:
+                if isinstance(result, RequestError):
+                    raise result
+                handle_response(result or b"")
+            except (RequestError, DecodeError):
+                self.is_serving = False
+
+        self._probe_count += 1
+        # While all calls fail at once, grpcio can take minutes to complete a connection, so one must wait.
+        # The probe of a serving node does fail at once, so that a closed connection is noticed.
+        self._probe = Call(path, request.SerializeToString(), CallLimits(math.inf), handle_result, not self.is_serving)
+        self._start_call(self._probe)
+
+    def _start_health_check(self) -> None:
+        request = HealthRequest(service="parakv.v1.KeyValue")
+        self._start_probe("/grpc.health.v1.Health/Check", request, self._handle_health)
+
+    def _handle_cluster(self, data: bytes) -> None:
+        self._observe_cluster(api.GetClusterResponse.FromString(data))
+        self._start_health_check()
+
+    def _handle_health(self, data: bytes) -> None:
+        self.is_serving = HealthResponse.FromString(data).status == SERVING_STATUS_SERVING
+
+
+def _wait_for_response(results: SimpleQueue[Result], timeout_seconds: float) -> bytes | None:
+    try:
+        result = results.get(timeout=max(timeout_seconds, 0))
+    except Empty:
+        result = convert_status("DEADLINE_EXCEEDED", f"no response within timeout_seconds={timeout_seconds:.3f}")
+    if isinstance(result, RequestError):
+        raise result
+    return result

@@ -1,0 +1,53 @@
+"""The thread that owns a client's grpcio objects."""
+
+import threading
+import time
+from collections.abc import Callable
+from queue import Empty, SimpleQueue
+
+TICK_SECONDS = 0.1
+
+
+class Worker:
+    """Runs tasks in order on one thread.
+
+    A signal handler can raise an exception, or call the client, at any point of the main thread. Within grpcio, that
+    leaves a lock held for ever. Callers therefore use only SimpleQueue, whose methods are atomic and reentrant.
+    """
+
+    def __init__(self, run_tick: Callable[[], None]) -> None:
+        self._run_tick = run_tick
+        self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        self._tick_time = 0.0
+        self._is_stopped = False
+        self.thread = threading.Thread(target=self._run_tasks, name="parakv-worker", daemon=True)
+
+    def submit_task(self, task: Callable[[], None]) -> bool:
+        """Queue task. Return False if the worker has stopped, in which case task may not run."""
+        self._tasks.put(task)
+        return not self._is_stopped
+
+    def stop(self) -> None:
+        """End the thread after the queued tasks. Only a task may call this."""
+        self._is_stopped = True
+
+    def _run_tasks(self) -> None:
+        while not self._is_stopped:
+            remaining_seconds = self._tick_time - time.monotonic()
+            if remaining_seconds <= 0:
+                # A tick queues behind the responses that have arrived, so that a backlog is not taken for silence.
+                self._tick_time = float("inf")
+                self._tasks.put(self._finish_tick)
+                continue
+            try:
+                task = self._tasks.get(timeout=min(remaining_seconds, TICK_SECONDS))
+            except Empty:
+                continue
+            task()
+        while not self._tasks.empty():
+            self._tasks.get()()
+
+    def _finish_tick(self) -> None:
+        if not self._is_stopped:
+            self._run_tick()
+        self._tick_time = time.monotonic() + TICK_SECONDS

@@ -1,0 +1,122 @@
+package conformance
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/pem"
+	"math/big"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/network/certs"
+)
+
+// serverSerial has its highest bit set, so that its encoding has a leading zero.
+const serverSerial = 0x8001
+
+// serverIdentity describes the certificate of a server, and the client's list.
+type serverIdentity struct {
+	role, address string
+	// makeList returns the content of the client's ca.crl.
+	makeList func(issuer *x509.Certificate) []byte
+}
+
+func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
+	const node, address = "parakv-node", "127.0.0.1"
+	revoke := func(serial int64, change func(*revocationList)) func(*x509.Certificate) []byte {
+		return func(issuer *x509.Certificate) []byte { return encodeRevocationList(t, issuer, serial, change) }
+	}
+	keepList := func(*revocationList) {}
+	renameIssuer := func(rename func(string) string) func(*revocationList) {
+		return func(list *revocationList) {
+			name := &list.Issuer[0][0]
+			name.Value = asn1.RawValue{Tag: asn1.TagUTF8String, Bytes: []byte(rename(name.Value.(string)))}
+		}
+	}
+	markAsDelta := func(list *revocationList) {
+		list.Extensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 27}, Critical: true, Value: []byte{2, 1, 1}}}
+	}
+	truncateList := func(issuer *x509.Certificate) []byte {
+		list := encodeRevocationList(t, issuer, 1, keepList)
+		return append(list, list[:len(list)/2]...)
+	}
+	cases := map[string]conformanceCase{}
+	for name, identity := range map[string]serverIdentity{
+		"node":          {node, address, nil},
+		"anotherSerial": {node, address, revoke(1, keepList)},
+		"anotherIssuer": {node, address, revoke(serverSerial, renameIssuer(func(string) string { return "other" }))},
+	} {
+		cases["accepts/"+name] = func(e environment) { e.writeLargeRows(e.connectToServer(identity, callTimeout)) }
+	}
+	for name, identity := range map[string]serverIdentity{
+		"writer":          {"parakv-writer", address, nil},
+		"anotherHost":     {node, "127.0.0.2", nil},
+		"revoked":         {node, address, revoke(serverSerial, keepList)},
+		"version1":        {node, address, revoke(serverSerial, func(list *revocationList) { list.Version = 0 })},
+		"reencodedIssuer": {node, address, revoke(serverSerial, renameIssuer(strings.ToUpper))},
+		"deltaList":       {node, address, revoke(1, markAsDelta)},
+		"truncatedList":   {node, address, truncateList},
+	} {
+		cases["refuses/"+name] = func(e environment) {
+			if name == "reencodedIssuer" || name == "deltaList" {
+				e.requireLanguage("typescript", "python")
+			}
+			e.checkEqual("whether the commit failed", e.connectToServer(identity, time.Second)(makeBatch(makePut(e.prefix, "secret"))).Error.Kind != "", true)
+			e.checkValues([]binary{e.prefix}, "")
+		}
+	}
+	runCases(t, cases)
+}
+
+// revocationList is the signed part of a list.
+type revocationList struct {
+	Version    int `asn1:"optional,default:0"`
+	Signature  pkix.AlgorithmIdentifier
+	Issuer     pkix.RDNSequence
+	ThisUpdate time.Time
+	Entries    []pkix.RevokedCertificate
+	Extensions []pkix.Extension `asn1:"tag:0,optional,explicit"`
+}
+
+// encodeRevocationList returns a list with an invalid signature, which clients do not check.
+func encodeRevocationList(t testing.TB, issuer *x509.Certificate, serial int64, change func(*revocationList)) []byte {
+	algorithm := pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{1, 2, 840, 10045, 4, 3, 2}}
+	now := time.Now().UTC()
+	list := revocationList{1, algorithm, issuer.Subject.ToRDNSequence(), now, []pkix.RevokedCertificate{{SerialNumber: big.NewInt(serial), RevocationTime: now}}, nil}
+	change(&list)
+	encoded, err := asn1.Marshal([]any{list, algorithm, asn1.BitString{Bytes: []byte{0}, BitLength: 8}})
+	checkNoError(t, err)
+	return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: encoded})
+}
+
+// connectToServer reaches the cluster through a proxy that has identity.
+func (e environment) connectToServer(identity serverIdentity, timeout time.Duration) driver {
+	authorityDirectory, clientDirectory, expiresAt := e.TempDir(), e.TempDir(), time.Now().Add(time.Hour)
+	authority, err := certs.CreateAuthority(authorityDirectory, expiresAt)
+	checkNoError(e, err)
+	_, err = authority.IssueCertificate(clientDirectory, certs.Request{Role: certs.RoleWriter, ExpiresAt: expiresAt})
+	checkNoError(e, err)
+	if identity.makeList != nil {
+		checkNoError(e, os.WriteFile(filepath.Join(clientDirectory, certs.RevocationFile), identity.makeList(authority.Certificate), 0o600))
+	}
+	// The command `cert issue` gives host names only to nodes. The server reuses the CA's key.
+	pair, err := tls.LoadX509KeyPair(filepath.Join(authorityDirectory, certs.CAFile), filepath.Join(authorityDirectory, certs.CAKeyFile))
+	checkNoError(e, err)
+	key := pair.PrivateKey.(crypto.Signer)
+	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		SerialNumber: big.NewInt(serverSerial), Subject: pkix.Name{CommonName: "server", OrganizationalUnit: []string{identity.role}},
+		NotBefore: authority.Certificate.NotBefore, NotAfter: expiresAt, IPAddresses: []net.IP{net.ParseIP(identity.address)},
+	}, authority.Certificate, key.Public(), key)
+	checkNoError(e, err)
+	proxy := tcpProxy{TLS: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, NextProtos: []string{"h2"}}}
+	address := proxy.start(e, makeConfig(e.cluster).Endpoints[0])
+	return e.subject.startDriver(e, driverConfig{Endpoints: []string{address}, TLSDirectory: clientDirectory, TimeoutMilliseconds: timeout.Milliseconds()})
+}
