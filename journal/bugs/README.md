@@ -340,6 +340,7 @@ The [design decisions](../README.md) have their own index.
 - [A delayed request of a restore closed a cluster in use](backup/delayed-restore-request-closes-cluster.md)
 - [Values with many escapes exceeded the memory of export and import](backup/escaped-values-exceed-bulk-memory.md)
 - [A failed export dropped its error for a slow reader](backup/export-drops-its-error.md)
+- [A continuous backup continued after an abandonment, and restored half of a transfer](backup/feed-continues-after-an-abandonment.md)
 - [Changes of a history hold starved repair and placement](backup/history-holds-starve-repair.md)
 - [The advice after a failed import hid an overwrite](backup/import-advice-hides-an-overwrite.md)
 - [`import --overwrite` accepted two values for one key](backup/import-overwrite-misses-duplicate-key.md)
@@ -347,6 +348,7 @@ The [design decisions](../README.md) have their own index.
 - [An interrupted import waited for its input](backup/interrupted-import-waits-for-its-input.md)
 - [A node that had missed a whole restore reported its rows as absent](backup/node-that-missed-a-whole-restore-reports-rows-absent.md)
 - [A paused node served a half-restored cluster](backup/paused-node-serves-half-restored-cluster.md)
+- [The first commits after a promotion were in no change feed](backup/promoted-feed-omits-first-commits.md)
 - [Restarted nodes opened a half-restored cluster](backup/restarted-nodes-serve-half-restored-cluster.md)
 - [`restore` trusted an isolated endpoint](backup/restore-trusts-isolated-endpoint.md)
 - [A resumed restore wrote beside another client's rows](backup/resumed-restore-writes-beside-foreign-rows.md)
@@ -379,6 +381,7 @@ The [design decisions](../README.md) have their own index.
 - [A degraded group without ranges counted as healthy](operations/degraded-group-without-ranges-is-healthy.md)
 - [An emptied node at another address is taken for an added one](operations/emptied-node-at-another-address-is-ready-without-rebuild.md)
 - [An emptied node reported readiness before its replicas were rebuilt](operations/emptied-node-is-ready-before-rebuild.md)
+- [The feed had a gap after it was turned off and on again](operations/feed-gap-after-off-and-on.md)
 - [`init` stayed undecided after the initiator lost its disk](operations/init-stays-undecided-after-disk-loss.md)
 - [`inspect` failed where a load balancer was the only route](operations/inspect-fails-behind-a-load-balancer.md)
 - [An interrupted init stayed reserved after its node had moved](operations/interrupted-init-stays-reserved-after-address-change.md)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -16,7 +17,7 @@ var ErrDivergentHistory = errors.New("the directory belongs to another history")
 // version of every remaining node, so a directory that has reached Version without it is lost.
 type Abandonment struct {
 	Version uint64
-	// HistoryID is random and not zero.
+	// HistoryID is from MakeHistoryID. That of an earlier release is random and odd.
 	HistoryID uint64
 	Nodes     []kv.NodeID
 }
@@ -26,6 +27,21 @@ func (a *Abandonment) Code(c *codec.Codec) {
 	codec.Uint(c, &a.Version)
 	codec.Fixed(c, &a.HistoryID)
 	codec.UintSlice(c, &a.Nodes)
+}
+
+// MakeHistoryID returns an even ID that is not zero. Its high bits are the time of abandonedAt, and the others are from random.
+func MakeHistoryID(abandonedAt hlc.Timestamp, random uint64) uint64 {
+	return uint64(hlc.MakeTimestamp(max(abandonedAt.Microseconds(), 1), uint32(random)&hlc.MaxNodeID&^1))
+}
+
+// GetAbandonmentTime returns a timestamp above every commit that an abandonment may have lost, or zero.
+func (d *Directory) GetAbandonmentTime() (latest hlc.Timestamp) {
+	for _, abandonment := range d.Abandonments {
+		if abandonment.HistoryID%2 == 0 {
+			latest = max(latest, hlc.Timestamp(abandonment.HistoryID|hlc.MaxNodeID))
+		}
+	}
+	return latest
 }
 
 // RecordAbandonment returns the successor of d that has abandoned nodes.

@@ -1,11 +1,13 @@
 package liveness
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -27,6 +29,8 @@ type abandonment struct {
 	isFenced             atomic.Bool
 	isAbandonmentDurable atomic.Bool
 	preparedUntil        time.Duration // control loop only
+	// abandonedAt is when this run learned of the abandonment, or zero if it had not set its clock. Control loop only.
+	abandonedAt hlc.Timestamp
 	// isAcceptanceRequested is set once RequestAcceptance has returned true for the peer.
 	isAcceptanceRequested atomic.Bool
 }
@@ -64,8 +68,20 @@ func (t *Tracker) AddAbandonment(node kv.NodeID) bool {
 		return false
 	}
 	t.abandonedNodes = append(slices.Clip(t.abandonedNodes), node)
-	t.getOrCreatePeer(node).isFenced.Store(true)
+	p := t.getOrCreatePeer(node)
+	p.isFenced.Store(true)
+	if t.synchronized.Load() {
+		p.abandonedAt = t.config.Clock.Peek()
+	}
 	return true
+}
+
+// GetAbandonmentTime returns a cluster time at which all of nodes were already abandoned.
+func (t *Tracker) GetAbandonmentTime(nodes []kv.NodeID) (latest hlc.Timestamp) {
+	for _, node := range nodes {
+		latest = max(latest, cmp.Or(t.getOrCreatePeer(node).abandonedAt, t.config.Clock.Peek()))
+	}
+	return latest
 }
 
 // ConfirmAbandonment reports that the abandonment of node is durable.

@@ -61,7 +61,8 @@ func (p *Placer) recordAbandonments(term uint64) bool {
 	}
 	p.isRecording = true
 	proposeRecord := func() {
-		next := p.loop.Directory.RecordAbandonment(unrecorded, p.loop.Random.Uint64()|1)
+		historyID := directory.MakeHistoryID(p.loop.Liveness.GetAbandonmentTime(unrecorded), p.loop.Random.Uint64())
+		next := p.loop.Directory.RecordAbandonment(unrecorded, historyID)
 		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) { p.isRecording, p.nextRepairAt = false, p.loop.Now })
 	}
 	if !slices.ContainsFunc(unrecorded, func(id kv.NodeID) bool { return slices.Contains(p.inheritedAbandonments, id) }) {

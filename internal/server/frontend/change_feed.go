@@ -72,14 +72,10 @@ func (s *changeFeedService) countResponse(response *parakvv1.ReadChangesResponse
 func (b *Backend) checkChangeFeedStart(ctx context.Context, after hlc.Timestamp) error {
 	failure := b.node.CheckChangeFeedStart(after)
 	if failure.GetReason() == parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED {
-		refreshErr, err := WaitForCallback(ctx, b, b.node.RefreshDirectory)
-		if err != nil {
+		if err := b.refreshChangeRetention(ctx); err != nil {
 			return err
 		}
 		failure = b.node.CheckChangeFeedStart(after)
-		if refreshErr != nil {
-			failure = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "read change_retention: %v", refreshErr)
-		}
 	}
 	if failure != nil {
 		return ConvertError(failure)
@@ -87,12 +83,20 @@ func (b *Backend) checkChangeFeedStart(ctx context.Context, after hlc.Timestamp)
 	return nil
 }
 
+func (b *Backend) refreshChangeRetention(ctx context.Context) error {
+	refreshErr, err := WaitForCallback(ctx, b, b.node.RefreshDirectory)
+	if refreshErr != nil {
+		return ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "read change_retention: %v", refreshErr))
+	}
+	return err
+}
+
 // WaitForChangeRecording returns once every group records its changes, or at once if the feed is off.
-// A feed can then start at any later timestamp.
+// A feed can then start at any later timestamp, which in a closed cluster includes that of its opening.
 func (b *Backend) WaitForChangeRecording(ctx context.Context) error {
-	for b.node.GetDirectory().Settings.ChangeRetention != 0 && b.node.GetDirectory().Maintenance.RestoreID == 0 {
+	for b.node.GetDirectory().Settings.ChangeRetention != 0 {
 		now := b.node.ReadClusterTime()
-		options := changefeed.Options{Spans: kv.MakeSpanSet([]kv.Span{{}}), After: now, Until: now + 1, PieceBytes: eventloop.DefaultPieceBytes}
+		options := changefeed.Options{Spans: kv.MakeSpanSet([]kv.Span{{}}), After: now, Until: now + 1, PieceBytes: eventloop.DefaultPieceBytes, AllowsClosedCluster: true}
 		err := b.runChangeFeed(ctx, options, func(*parakvv1.ReadChangesResponse) error { return nil })
 		if status.Code(err) != codes.OutOfRange {
 			return err
@@ -135,11 +139,19 @@ func (b *Backend) runChangeFeed(ctx context.Context, options changefeed.Options,
 	origin, merger := time.Now(), changefeed.NewMerger(options, 0)
 	queue := &changeReadQueue{wakeup: make(chan struct{}, 1)}
 	for !merger.IsFinished() {
+		// The node may learn only now of a command that preceded the one which turned the feed on.
+		routes := b.node.GetDirectory()
+		if routes.Settings.ChangeRetention == 0 {
+			if err := b.refreshChangeRetention(ctx); err != nil {
+				return err
+			}
+			routes = b.node.GetDirectory()
+		}
 		now := time.Since(origin)
 		for _, result := range queue.takeResults() {
 			merger.HandleResult(result.read, result.response, now)
 		}
-		for _, read := range merger.StartReads(b.node.GetDirectory(), now) {
+		for _, read := range merger.StartReads(routes, now) {
 			b.node.SendChangeRead(read, func(response wire.Message) { queue.addResult(changeReadResult{read, response}) })
 		}
 		responses := merger.TakeResponses(now)

@@ -93,7 +93,7 @@ func (c *cursor) describeStall() string {
 	case result.Resolved != 0 && result.Resolved < c.resolved:
 		return fmt.Sprintf("the clock of group=%d has not reached timestamp=%d", c.group, c.resolved)
 	default:
-		return fmt.Sprintf("group=%d does not respond, is in a handover, or does not record changes yet", c.group)
+		return fmt.Sprintf("group=%d does not respond, is in a handover, does not record changes yet, or waits for the record of an abandonment", c.group)
 	}
 }
 

@@ -104,7 +104,7 @@ func (m *Merger) StartReads(routes *directory.Directory, now time.Duration) (rea
 
 // updateRoutes keeps invariants F2 and F4.
 func (m *Merger) updateRoutes(routes *directory.Directory) {
-	m.failure = cmp.Or(m.failure, checkDirectory(routes, m.position), routes.CheckTimestampOrigin("after_timestamp", m.options.After))
+	m.failure = cmp.Or(m.failure, checkDirectory(routes, m.position, m.options.AllowsClosedCluster), routes.CheckTimestampOrigin("after_timestamp", m.options.After))
 	byGroup := make([]*cursor, len(routes.Groups))
 	for _, span := range m.options.Spans.ListSpans() {
 		for group := range routes.IterateSpanGroups(span) {
@@ -150,7 +150,7 @@ func (m *Merger) HandleResult(read *Read, response wire.Message, now time.Durati
 func (m *Merger) acceptResult(c *cursor, result *wire.ChangesResult, now time.Duration) {
 	if c.resolved < result.Horizon {
 		m.failure = parakvv1.NewError(reasonExpired,
-			"after_timestamp=%d is below change_horizon=%d of group=%d: earlier changes have exceeded change_retention=%v, or precede the start of the feed",
+			"after_timestamp=%d is below change_horizon=%d of group=%d: earlier changes have exceeded change_retention=%v, or precede the start of the feed or an abandonment",
 			m.position, result.Horizon, c.group, m.routes.Settings.ChangeRetention)
 		return
 	}

@@ -19,6 +19,8 @@ type Options struct {
 	After, Until hlc.Timestamp
 	// PieceBytes is the size of a response, and the most that is requested from one group at a time.
 	PieceBytes int
+	// AllowsClosedCluster is for a check that every group records. The rows of a restore are no transactions.
+	AllowsClosedCluster bool
 }
 
 // maxFutureTime exceeds the difference between the clocks of connected nodes.
@@ -66,7 +68,7 @@ func parseSpans(requested []*parakvv1.Span) (kv.SpanSet, *parakvv1.Error) {
 // CheckStart reports why a feed cannot start above after at the cluster time now, or returns nil. Each group also
 // checks every read against the rows that it has, and a Merger checks the origin, so no answer depends on this check.
 func CheckStart(d *directory.Directory, after, now hlc.Timestamp, step hlc.Step) *parakvv1.Error {
-	switch failure := checkDirectory(d, after); {
+	switch failure := checkDirectory(d, after, false); {
 	case failure != nil:
 		return failure
 	case after < d.GetChangeHorizon(now, step):
@@ -77,12 +79,15 @@ func CheckStart(d *directory.Directory, after, now hlc.Timestamp, step hlc.Step)
 	return d.CheckTimestampOrigin("after_timestamp", after)
 }
 
-func checkDirectory(d *directory.Directory, position hlc.Timestamp) *parakvv1.Error {
+func checkDirectory(d *directory.Directory, position hlc.Timestamp, allowsClosedCluster bool) *parakvv1.Error {
 	switch {
 	case d.Settings.ChangeRetention == 0:
 		return parakvv1.NewError(reasonExpired, "the change feed is off, because change_retention=0; enable it with 'parakv settings set --change-retention'")
-	case d.Maintenance.RestoreID != 0:
+	case d.Maintenance.RestoreID != 0 && !allowsClosedCluster:
 		return parakvv1.NewError(reasonUnavailable, "the cluster is closed for the restore of backup_id=%016x", d.Maintenance.RestoreID)
+	case position < d.GetAbandonmentTime():
+		return parakvv1.NewError(reasonExpired, "after_timestamp=%d is below abandoned_at=%d, when an operator abandoned a node, so commits that the feed "+
+			"has delivered may be lost; start again from a snapshot, and replace a continuous backup and its standby", position, d.GetAbandonmentTime())
 	case position < d.Maintenance.HistoryStart && d.Maintenance.RestoredThrough != 0:
 		return parakvv1.NewError(reasonExpired, "after_timestamp=%d is below history_start=%d, when a restore or promotion ended with the source's commits through "+
 			"restored_through=%d; a consumer that has processed exactly those continues at history_start, and any other must start from a snapshot",

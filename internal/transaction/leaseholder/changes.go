@@ -9,36 +9,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
-	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
 // openWriterPushAge is how far an open transaction may hold back the change feed before its commit timestamp is raised.
 const openWriterPushAge = 50 * time.Millisecond
-
-// isRecordingOutdated reports whether the group's recording of changes differs from the setting. A
-// directory from before the start of the recording does not stop it, which would leave a gap.
-func (l *Leaseholder) isRecordingOutdated() bool {
-	d, ownership := l.Context.Directory, l.state.GetOwnership()
-	if ownership.Recording.IsEnabled() {
-		return d.Settings.ChangeRetention == 0 && d.Version > ownership.Recording.DirectoryVersion
-	}
-	return d.Settings.ChangeRetention != 0 && ownership.Spans.CountSpans() > 0
-}
-
-// proposeRecordingIfDue requires the lease.
-func (l *Leaseholder) proposeRecordingIfDue() {
-	if l.isRecordingProposed || l.isHandoverProposed || !l.isRecordingOutdated() {
-		return
-	}
-	d := l.Context.Directory
-	l.Flush()
-	l.entry.AddCommand(&command.SetChangeRecording{IsEnabled: d.Settings.ChangeRetention != 0, DirectoryVersion: d.Version})
-	l.isRecordingProposed = true
-	l.next.onApplied = append(l.next.onApplied, func(time.Duration) { l.isRecordingProposed = false })
-	l.Flush()
-}
 
 // handleReadChanges chooses the interval on the loop, and reads its rows in the background.
 func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventloop.Caller) {
@@ -54,7 +30,8 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 	result := &wire.ChangesResult{Horizon: ownership.Recording.Start}
 	// The locks of frozen spans have left the lock table, and the target may already commit there.
 	hasAllKeys := request.Generation == ownership.GetGeneration() && !slices.ContainsFunc(l.frozenSpans.ListSpans(), request.Spans.Overlaps)
-	if hasAllKeys && ownership.Recording.IsEnabled() {
+	// An abandonment may have lost commits, and only its record in the directory ends the positions before it.
+	if hasAllKeys && l.isRecordingStable() && !l.lacksAbandonment(l.Context.Directory.ListAbandonedNodes()) {
 		l.findResolvedTimestamp(request.Spans, now, result)
 	}
 	if result.Resolved <= request.After {
@@ -84,7 +61,7 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 // respondWithChanges follows the read, because the store's horizon rises concurrently.
 func (l *Leaseholder) respondWithChanges(caller eventloop.Caller, after hlc.Timestamp, result *wire.ChangesResult) {
 	if result.Horizon != 0 {
-		result.Horizon = max(result.Horizon, l.state.GetHorizons().Change, l.Context.Directory.Maintenance.HistoryStart)
+		result.Horizon = max(result.Horizon, l.state.GetHorizons().Change, l.Context.Directory.Maintenance.HistoryStart, l.Context.Directory.GetAbandonmentTime())
 	}
 	if after < result.Horizon {
 		result = &wire.ChangesResult{Horizon: result.Horizon}

@@ -98,8 +98,7 @@ type Leaseholder struct {
 
 	handoverState
 	writeUsage
-	// isRecordingProposed is set while a SetChangeRecording is not applied.
-	isRecordingProposed bool
+	recordingState
 	// checkedPrepare is set during the first evaluation of a Prepare whose conditions deletePage has checked.
 	checkedPrepare *wire.Prepare
 	// hasTermEnded is set by Close. The replica may have a lease again, in a later term.

@@ -94,7 +94,7 @@ func (l *Leaseholder) flushIfFull() {
 // as a re-sent one, could have no effect, and may be as large as the directory.
 // An update without a change only reads.
 func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller eventloop.Caller) {
-	if update.Version > l.state.GetDirectoryVersion() && l.lacksAbandonment(update) {
+	if update.Version > l.state.GetDirectoryVersion() && l.lacksAbandonment(update.AbandonedNodes) {
 		return // Another node may have a lost change with that version. The caller repeats the update.
 	}
 	hasVersion := func(p *proposal) bool { return p.directoryVersion == update.Version }
@@ -116,10 +116,10 @@ func (l *Leaseholder) handleDirectoryUpdate(update *wire.UpdateDirectory, caller
 	l.respondAfterApply(response{caller: caller, request: update})
 }
 
-// lacksAbandonment reports whether the directory of update fails to record a node that this one rejects.
-func (l *Leaseholder) lacksAbandonment(update *wire.UpdateDirectory) bool {
+// lacksAbandonment reports whether recorded, the abandoned nodes of a directory, omits a node that this one rejects.
+func (l *Leaseholder) lacksAbandonment(recorded []kv.NodeID) bool {
 	for _, node := range l.Context.Directory.Nodes {
-		if l.Context.Liveness.IsFenced(node.ID) && !slices.Contains(update.AbandonedNodes, node.ID) {
+		if l.Context.Liveness.IsFenced(node.ID) && !slices.Contains(recorded, node.ID) {
 			return true
 		}
 	}

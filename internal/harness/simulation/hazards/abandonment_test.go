@@ -32,7 +32,11 @@ type waitingGroup struct {
 
 // startWaitingGroup leaves key=110 on the absent leader, and key=100 on the other replicas.
 func startWaitingGroup(t *testing.T, key string, startAbsence absence) *waitingGroup {
-	g := &waitingGroup{script: startScript(t)}
+	return startWaitingGroupIn(startScript(t), key, startAbsence)
+}
+
+func startWaitingGroupIn(s *script, key string, startAbsence absence) *waitingGroup {
+	g := &waitingGroup{script: s}
 	g.absent, g.faulty, g.lagging = g.getInitialMembers(key)
 	absentID := g.absent.GetID()
 	g.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
