@@ -34,6 +34,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 ## Replication
 
 - [Catching up](replication/catch-up.md)
+- [Checking a copy](replication/checking-a-copy.md)
 - [Congestion is no failure](replication/congestion-is-no-failure.md)
 - [Copying a replica as blocks](replication/copies-as-blocks.md)
 - [Incomplete copies of a data directory](replication/disk-moves.md)

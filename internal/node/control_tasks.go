@@ -51,7 +51,7 @@ func (c *controlLoop) createTasks(stored control.StoredDirectory) {
 	c.placer = control.NewPlacer(c.taskLoop, c.directoryCache)
 	c.statistics = control.NewStatisticsCollector(c.taskLoop, n.config.SpanSizes)
 	c.diskMonitor = control.NewDiskMonitor(c.taskLoop, n.registry, n.config.ReadDiskUsage)
-	c.verifier = verification.NewVerifier(c.taskLoop, c.directoryCache, c.placer.IsLeading, n.config.MaxVerificationPause)
+	c.verifier = verification.NewVerifier(c.taskLoop, c.directoryCache, c.placer.IsLeading, n.config.MaxVerificationPause, n.waitForCopy)
 	c.deleter = expiry.NewDeleter(c.taskLoop, c.directoryCache, c.router)
 	c.orphanSweeper = control.NewOrphanSweeper(c.taskLoop, n.registry)
 }

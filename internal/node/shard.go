@@ -63,6 +63,7 @@ func newShard(n *Node, index int) *shard {
 		RetainedLogBytes: n.config.RetainedLogBytes / n.config.ShardCount, SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		ReadThreadTime: n.config.ReadThreadTime,
 		WaitForCopy:    n.waitForCopy,
+		CheckCopy:      s.checkCopy,
 		GetLoopDelay:   func() time.Duration { return s.runner.delayMeter.GetDelay() },
 		OnDirectory:    func(changes [][]byte) { n.control.post(func() { n.control.directoryCache.AdoptChanges(changes) }) },
 		OnDataLoss:     func(cause error) { n.reportDataLoss(fmt.Errorf("%w: %w", ErrDataLoss, cause)) },

@@ -4,11 +4,20 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 )
 
 // StartVerification is verification.Verifier.StartRun.
 func (n *Node) StartVerification(spans kv.SpanSet, choice verification.Choice, done func(verification.Report)) *verification.Run {
 	return n.control.verifier.StartRun(spans, choice, done)
+}
+
+// checkCopy is replica.Config.CheckCopy.
+func (s *shard) checkCopy(check replica.CopyCheck, done func(replica.CopyCheckResult)) {
+	control := s.node.control
+	control.post(func() {
+		control.verifier.CheckCopy(check, func(result replica.CopyCheckResult) { s.post(func() { done(result) }) })
+	})
 }
 
 func (n *Node) summarizeVerification(states []ReplicaState) *parakvv1.VerificationStatus {

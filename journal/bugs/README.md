@@ -115,6 +115,9 @@ The [design decisions](../README.md) have their own index.
 - [Retries arrive while the lease has lapsed](replication/retries-arrive-while-the-lease-has-lapsed.md)
 - [Routers did not find a leaseholder that no listed replica followed](replication/router-misses-unlisted-leaseholder.md)
 - [Two slow syncs postponed the election](replication/two-slow-syncs-postpone-the-election.md)
+- [A wrong copy became a leaseholder](replication/wrong-copy-becomes-a-leaseholder.md)
+- [Key lists could delete the last copy of a row](replication/key-lists-delete-the-last-copy-of-a-row.md)
+- [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)
 
 ## Restarts, copies and lost nodes
 

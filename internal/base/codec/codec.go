@@ -71,6 +71,14 @@ func (c *Codec) Reset(buffer []byte) {
 	c.buffer, c.offset, c.err, c.isTruncated = buffer, 0, nil, false
 }
 
+// HasSuffix reports whether to code the last fields of a value, which an encoding has only if isSet.
+func (c *Codec) HasSuffix(isSet bool) bool {
+	if c.decoding {
+		return c.countRemainingBytes() > 0
+	}
+	return isSet
+}
+
 // IsDecoding reports the direction of the codec.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 

@@ -5,12 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 const (
 	// bytesPerSecond of rows cost a node 1 to 2% of a core. `parakv verify` has no such limit.
 	bytesPerSecond = 2 << 20
+	// overtakingFactor leaves half of the time for the pages themselves, at twice the writer's pace.
+	overtakingFactor = 4
+	// pauseResolution covers the interval of the ticks that end a pause.
+	pauseResolution = 50 * time.Millisecond
 	// roundPause precedes each round.
 	roundPause = 10 * time.Second
 	// Route checks have a longer interval in a large directory, since their cost grows with it.
@@ -88,11 +93,19 @@ func (v *Verifier) continueRound() {
 
 // getPagePause gives a pass its share of the rate: the nodes of the other voters run passes too.
 // There is no pause once a replica is known to lack rows, since it probably lacks more.
-func (b *background) getPagePause(p *pass) time.Duration {
+//
+// Ascending keys that are written faster than that rate would stay ahead of the cursor forever. So among
+// the keys from after its start, a pause is at most 1/overtakingFactor of the time in which the page was written.
+func (b *background) getPagePause(p *pass, pageTimestamp hlc.Timestamp) time.Duration {
 	if len(p.verdict.IncompleteReplicas) > 0 {
 		return 0
 	}
-	return min(time.Duration(len(p.voters.ids))*digestPageBytes*time.Second/bytesPerSecond, b.maxPause)
+	pause := min(time.Duration(len(p.voters.ids))*digestPageBytes*time.Second/bytesPerSecond, b.maxPause)
+	if older, newer := min(pageTimestamp, p.pageTimestamp), max(pageTimestamp, p.pageTimestamp); older > p.startedAt {
+		writeDuration := time.Duration(newer.Microseconds()-older.Microseconds()) * time.Microsecond
+		pause = min(pause, (writeDuration / overtakingFactor).Truncate(pauseResolution))
+	}
+	return pause
 }
 
 func (v *Verifier) startRouteCheckIfDue() {

@@ -17,6 +17,14 @@
 //     that lacks rows avoids the lease. That ends only after the repairs are flushed.
 //   - V6. A learner may have copied a difference. So from the first one on, a pass treats the learners as voters too.
 //
+// # Copies
+//
+// A replica that has imported its rows compares them with one voter before it serves (copy_check.go).
+//
+//   - V7. Its pages have every row that a stream may have brought, also above the complete timestamps. It takes
+//     the rows that it lacks. One that the voter lacks is a difference only below both complete timestamps.
+//   - V8. It changes no row of the voter. Any other difference becomes the group's verdict.
+//
 // # Routes
 //
 // A route check (routes.go) compares the directory with the spans that each leaseholder owns, and

@@ -1,13 +1,20 @@
 package verification
 
 import (
+	"math"
+
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
+
+// capabilityProbe is the generation of a request that asks for response.isExtended. v0.1.1 ignores the
+// generation of a request without an operation, and drops a message with a field that it does not know.
+const capabilityProbe kv.HandoverID = math.MaxUint64
 
 // request is the payload of a wire.Verification. At most one of its operations is set.
 // Without any, it asks only for the state of the group's replica.
@@ -21,6 +28,9 @@ type request struct {
 	needsFlush bool
 	verdict    *replica.Verdict
 	routes     *routeRequest
+
+	// copyCheck accompanies the page or the repair of a copyStep. Only a node whose response had isExtended may get it.
+	copyCheck *copyCheckRequest
 }
 
 func (r *request) Code(c *codec.Codec) {
@@ -31,7 +41,21 @@ func (r *request) Code(c *codec.Codec) {
 	c.Bool(&r.needsFlush)
 	codec.Optional(c, &r.verdict, (*replica.Verdict).Code)
 	codec.Optional(c, &r.routes, (*routeRequest).Code)
+	if c.HasSuffix(r.copyCheck != nil) {
+		codec.Optional(c, &r.copyCheck, (*copyCheckRequest).Code)
+		if r.page != nil {
+			codec.Uint(c, &r.page.Since)
+			c.Bool(&r.page.SelectsOutcomesByCommit)
+		}
+	}
 }
+
+type copyCheckRequest struct {
+	// gaps are those of the copy in a request to its reference, and empty in one to the copy.
+	gaps []wire.RowGap
+}
+
+func (r *copyCheckRequest) Code(c *codec.Codec) { codec.Slice(c, &r.gaps, (*wire.RowGap).Code) }
 
 type repairRequest struct {
 	rows []mvcc.StoredRow
@@ -62,6 +86,9 @@ type response struct {
 	hasUnflushedRepair bool
 	page               *mvcc.Page
 	routes             *routeReport
+	// isExtended adds the fields that v0.1.1 does not decode. It is set in the response
+	// to a capabilityProbe, and in one to the responder's own node.
+	isExtended bool
 }
 
 func (r *response) Code(c *codec.Codec) {
@@ -71,6 +98,12 @@ func (r *response) Code(c *codec.Codec) {
 	c.Bool(&r.hasUnflushedRepair)
 	codec.Optional(c, &r.page, (*mvcc.Page).Code)
 	codec.Optional(c, &r.routes, (*routeReport).Code)
+	if c.HasSuffix(r.isExtended) {
+		c.Bool(&r.isExtended)
+		if r.page != nil {
+			codec.Uint(c, &r.page.FirstKeyTimestamp)
+		}
+	}
 }
 
 // routeReport describes a node's copy of the directory, and the groups whose lease it holds.

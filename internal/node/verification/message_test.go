@@ -7,6 +7,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/codec/codectest"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
@@ -16,6 +17,7 @@ func FuzzDecodeRequest(f *testing.F) {
 		{group: 3, generation: 7, page: &mvcc.PageRequest{Start: mvcc.StartOfRows, MaxBytes: listingPageBytes, ListsRows: true}},
 		{group: 3, repair: &repairRequest{rows: make([]mvcc.StoredRow, 2), floor: 9}},
 		{group: 3, needsFlush: true, verdict: &replica.Verdict{HasDifference: true, IncompleteReplicas: []kv.ReplicaID{5}}},
+		{group: 3, page: &mvcc.PageRequest{Since: 4, SelectsOutcomesByCommit: true}, copyCheck: &copyCheckRequest{gaps: make([]wire.RowGap, 1)}},
 		{routes: &routeRequest{listedGroups: []kv.GroupID{1, 2}}},
 	} {
 		f.Add(codec.Append(nil, &seed))
@@ -29,6 +31,7 @@ func FuzzDecodeResponse(f *testing.F) {
 	owner := ownerReport{OwnedSpans: directory.OwnedSpans{Group: 2, Spans: []kv.Span{kv.MakePrefixSpan([]byte("account/"))}}, spanDigest: computeDigest(nil)}
 	for _, seed := range []response{
 		{incarnation: 1, isServed: true, page: &mvcc.Page{Rows: make([]mvcc.StoredRow, 2), Digest: computeDigest(nil)}},
+		{page: &mvcc.Page{FirstKeyTimestamp: 4}, isExtended: true},
 		{routes: &routeReport{directoryVersion: 4, owners: []ownerReport{owner}}},
 	} {
 		f.Add(codec.Append(nil, &seed))

@@ -24,8 +24,8 @@ const (
 // passConfig is the part of a pass that its owner controls.
 type passConfig struct {
 	resolution Resolution
-	// getPagePause returns the pause after a page. With nil, there is none.
-	getPagePause func(*pass) time.Duration
+	// getPagePause returns the pause after a page, whose pageTimestamp follows the pass's. With nil, there is none.
+	getPagePause func(p *pass, pageTimestamp hlc.Timestamp) time.Duration
 	// observeGeneration, if set, precedes each page. It returns false to delay the page.
 	observeGeneration func(kv.HandoverID) bool
 	// isCancelled, if set, makes the pass stall.
@@ -46,6 +46,8 @@ type pass struct {
 	startedAt hlc.Timestamp
 	// end follows the changes up to startedAt. Later ones may arrive faster than it reads.
 	end []byte
+	// pageTimestamp is the mvcc.Page.FirstKeyTimestamp of this node's latest page.
+	pageTimestamp hlc.Timestamp
 	// countedCursor starts the last page whose repairs are in result.
 	countedCursor []byte
 	// repairedRuns has the incarnation of each node with repairs that a restart would lose.
@@ -266,7 +268,8 @@ func (p *pass) sendRepairs(compared voterSet, plan *repairPlan, done func()) {
 func (p *pass) advanceCursor(end []byte) {
 	var pause time.Duration
 	if p.getPagePause != nil {
-		pause = p.getPagePause(p)
+		pageTimestamp := p.voters.getPageTimestamp()
+		pause, p.pageTimestamp = p.getPagePause(p, pageTimestamp), pageTimestamp
 	}
 	p.cursor, p.progressAt, p.retryCount = bytes.Clone(end), p.verifier.loop.Now, 0
 	p.verifier.runAfter(pause, p.startNextStep)

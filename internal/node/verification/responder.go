@@ -22,6 +22,7 @@ const maxDiskTaskCount = 16
 type responder struct {
 	loop          *control.Loop
 	cache         *control.DirectoryCache
+	waitForCopy   func(byteCount int)
 	diskTaskCount int
 	// repairCount counts the finished repairs, of which the first flushedRepairCount are durable.
 	repairCount, flushedRepairCount uint64
@@ -58,7 +59,7 @@ func (s *responder) serveGroupRequest(r *request, respond func(*response)) {
 			// It fails if any span is cleared after this point.
 			repair = s.loop.Store.NewRepair(r.repair.rows, r.repair.horizons)
 		}
-		before, spans := host.DescribeRows(r.group)
+		before, spans := describeRows(host, r)
 		s.loop.Post(func() {
 			needsDisk := r.page != nil || r.repair != nil || r.needsFlush
 			result.state = before
@@ -69,7 +70,7 @@ func (s *responder) serveGroupRequest(r *request, respond func(*response)) {
 			}
 			s.runOperation(r, spans, repair, result, func() {
 				s.loop.PostToHost(r.group, func(host *replica.Host) {
-					result.state, _ = host.DescribeRows(r.group)
+					result.state, _ = describeRows(host, r)
 					result.isServed = result.isServed && result.state.ID == before.ID && isPermitted(r, &result.state)
 					s.loop.Post(finish)
 				})
@@ -78,11 +79,18 @@ func (s *responder) serveGroupRequest(r *request, respond func(*response)) {
 	})
 }
 
+func describeRows(host *replica.Host, r *request) (replica.RowState, kv.SpanSet) {
+	if r.copyCheck != nil {
+		return host.DescribeRowsForCopyCheck(r.group, r.copyCheck.gaps)
+	}
+	return host.DescribeRows(r.group)
+}
+
 func isPermitted(r *request, state *replica.RowState) bool {
 	hasRows := state.ID != 0 && state.Obstacle == "" && state.Generation == r.generation
 	switch {
 	case r.page != nil:
-		return hasRows && r.page.MaxBytes <= digestPageBytes && r.page.Ceiling < max(state.Complete, 1) &&
+		return hasRows && r.page.MaxBytes <= maxCopyPageBytes && (r.copyCheck != nil || r.page.Ceiling < max(state.Complete, 1)) &&
 			getCollectionLimit(state) <= r.page.Floors.History && state.Horizons.Outcome <= r.page.Floors.Outcome &&
 			state.Horizons.Change <= r.page.Floors.Change
 	case r.repair != nil:
@@ -106,6 +114,9 @@ func (s *responder) runOperation(r *request, spans kv.SpanSet, repair *mvcc.Repa
 		case r.page != nil:
 			page, err := s.loop.Store.ReadPage(spans.ListSpans(), *r.page)
 			result.page = &page
+			if r.copyCheck != nil {
+				s.waitForCopy(int(page.ByteCount))
+			}
 			return err
 		case r.repair != nil:
 			err := repair.Run()
@@ -123,6 +134,9 @@ func (s *responder) runOperation(r *request, spans kv.SpanSet, repair *mvcc.Repa
 		case r.page != nil:
 			s.loop.Metrics.Add(metrics.RowVerified, result.page.RowCount)
 		case r.repair != nil:
+			if r.copyCheck != nil {
+				break // The copy's gaps stay open until a flush.
+			}
 			s.repairCount++
 			if result.isServed {
 				s.loop.Metrics.Add(metrics.RowRepaired, uint64(len(r.repair.rows)))

@@ -41,7 +41,15 @@ type call struct {
 	id       uint64
 	to       kv.NodeID
 	deadline time.Duration
-	done     func(*response)
+	// endsOnSuspicion is as in callOptions.
+	endsOnSuspicion bool
+	done            func(*response)
+}
+
+type callOptions struct {
+	timeout time.Duration
+	// endsOnSuspicion ends the call of a suspected node before its timeout.
+	endsOnSuspicion bool
 }
 
 type timer struct {
@@ -50,11 +58,11 @@ type timer struct {
 }
 
 // NewVerifier returns a Verifier that repairs routes through cache. maxPause limits the
-// pauses of its background work, unless it is zero.
-func NewVerifier(loop *control.Loop, cache *control.DirectoryCache, leadsSystemGroup func() bool, maxPause time.Duration) *Verifier {
+// pauses of its background work, unless it is zero. waitForCopy is replica.Config.WaitForCopy.
+func NewVerifier(loop *control.Loop, cache *control.DirectoryCache, leadsSystemGroup func() bool, maxPause time.Duration, waitForCopy func(byteCount int)) *Verifier {
 	return &Verifier{
 		loop: loop, cache: cache, leadsSystemGroup: leadsSystemGroup,
-		responder: responder{loop: loop, cache: cache}, background: background{maxPause: cmp.Or(maxPause, math.MaxInt64)},
+		responder: responder{loop: loop, cache: cache, waitForCopy: waitForCopy}, background: background{maxPause: cmp.Or(maxPause, math.MaxInt64)},
 	}
 }
 
@@ -65,10 +73,11 @@ func (v *Verifier) HasRouteDifference() bool { return v.hasRouteDifference.Load(
 func (v *Verifier) Tick() {
 	var due []func()
 	v.calls = slices.DeleteFunc(v.calls, func(c call) bool {
-		if v.loop.Now >= c.deadline {
+		hasEnded := v.loop.Now >= c.deadline || c.endsOnSuspicion && c.to != v.loop.NodeID && v.loop.Liveness.IsSuspected(c.to)
+		if hasEnded {
 			due = append(due, func() { c.done(nil) })
 		}
-		return v.loop.Now >= c.deadline
+		return hasEnded
 	})
 	v.timers = slices.DeleteFunc(v.timers, func(t timer) bool {
 		if v.loop.Now >= t.dueAt {
@@ -100,6 +109,7 @@ func (v *Verifier) HandleMessage(envelope *wire.Envelope, message *wire.Verifica
 	}
 	if !message.IsResponse {
 		v.responder.serveRequest(&received, func(r *response) {
+			r.isExtended = from == v.loop.NodeID || received.generation == capabilityProbe
 			v.loop.Send(from, wire.Envelope{Body: &wire.Verification{ID: id, IsResponse: true, Payload: codec.Append(nil, r)}})
 		})
 		return
@@ -114,10 +124,14 @@ func (v *Verifier) HandleMessage(envelope *wire.Envelope, message *wire.Verifica
 // callNodes sends each of nodes, which is not empty, its request. It passes the responses
 // to done in the order of nodes, with nil for a node that did not respond in time.
 func (v *Verifier) callNodes(nodes []kv.NodeID, makeRequest func(index int) request, done func([]*response)) {
+	v.callNodesWith(callOptions{timeout: callTimeout}, nodes, makeRequest, done)
+}
+
+func (v *Verifier) callNodesWith(options callOptions, nodes []kv.NodeID, makeRequest func(index int) request, done func([]*response)) {
 	responses, pendingCount := make([]*response, len(nodes)), len(nodes)
 	for index, node := range nodes {
 		id := v.loop.Random.Uint64()
-		v.calls = append(v.calls, call{id: id, to: node, deadline: v.loop.Now + callTimeout, done: func(r *response) {
+		v.calls = append(v.calls, call{id: id, to: node, deadline: v.loop.Now + options.timeout, endsOnSuspicion: options.endsOnSuspicion, done: func(r *response) {
 			responses[index] = r
 			pendingCount--
 			if pendingCount == 0 {

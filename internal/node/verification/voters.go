@@ -93,6 +93,16 @@ func (s *voterSet) makeWindow() mvcc.Window {
 	return window
 }
 
+// getPageTimestamp returns the mvcc.Page.FirstKeyTimestamp of the latest responses, which only this node reports.
+func (s *voterSet) getPageTimestamp() (timestamp hlc.Timestamp) {
+	for _, r := range s.responses {
+		if r != nil && r.page != nil {
+			timestamp = max(timestamp, r.page.FirstKeyTimestamp)
+		}
+	}
+	return timestamp
+}
+
 func (s *voterSet) hasUnflushedRepair() bool {
 	return slices.ContainsFunc(s.responses, func(r *response) bool { return r != nil && r.hasUnflushedRepair })
 }

@@ -2,6 +2,7 @@ package copyprogress
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -48,6 +49,11 @@ func (p *Progress) Code(c *codec.Codec) {
 
 // HasParts reports whether any stream has finished.
 func (p *Progress) HasParts() bool { return len(p.parts) > 0 }
+
+// GetLowestComplete returns the lowest Complete of the parts, of which there must be one.
+func (p *Progress) GetLowestComplete() hlc.Timestamp {
+	return slices.MinFunc(p.parts, func(left, right Part) int { return cmp.Compare(left.Complete, right.Complete) }).Complete
+}
 
 // AddPart replaces what was known about its keys.
 func (p *Progress) AddPart(added Part) {

@@ -59,24 +59,16 @@ func (k *checkpoint) Code(c *codec.Codec) {
 	codec.Uint(c, &k.logEpoch)
 	hasRetainedEntries := len(k.retained.entries) > 0
 	// A checkpoint of the first format ends here.
-	if hasOptionalSuffix(c, len(k.termBoundaries) > 0 || k.rowGaps != nil || hasRetainedEntries) {
+	if c.HasSuffix(len(k.termBoundaries) > 0 || k.rowGaps != nil || hasRetainedEntries) {
 		codec.Slice(c, &k.termBoundaries, (*wire.EntryID).Code)
 	}
-	if hasOptionalSuffix(c, k.rowGaps != nil || hasRetainedEntries) {
+	if c.HasSuffix(k.rowGaps != nil || hasRetainedEntries) {
 		codec.Optional(c, &k.rowGaps, (*rowGaps).Code)
 		k.bases.Code(c)
 	}
-	if hasOptionalSuffix(c, hasRetainedEntries) {
+	if c.HasSuffix(hasRetainedEntries) {
 		k.retained.codeThrough(c, k.appliedIndex)
 	}
-}
-
-// hasOptionalSuffix reports whether to code fields that an encoding has only if isSet.
-func hasOptionalSuffix(c *codec.Codec, isSet bool) bool {
-	if c.IsDecoding() {
-		return len(c.Buffer()) > 0
-	}
-	return isSet
 }
 
 // snapshotState is the part of a snapshot that precedes the rows.
@@ -114,7 +106,7 @@ func (l *logRecord) Code(c *codec.Codec) {
 	}
 	c.Bool(&l.isEpochProvisional)
 	wire.CodeRaftEntries(c, &l.entries, l.firstIndex)
-	if hasOptionalSuffix(c, l.hasFilledRowGaps) {
+	if c.HasSuffix(l.hasFilledRowGaps) {
 		c.Bool(&l.hasFilledRowGaps)
 	}
 }

@@ -1,20 +1,20 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/replication/copyprogress"
-	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 )
 
 // The progress of a copy is a row of metadata. It follows the rows of its streams and of the applied
 // entries in the write buffer, so those are durable whenever it is.
 
-const copyProgressPrefix = "copy/"
+const copyProgressPrefix, checkProgressPrefix = "copy/", "copy-check/"
 
 // A flush saves the progress. Each adds a sorted run, so the interval doubles within these bounds. A node that
 // restarts often therefore saves often.
@@ -26,56 +26,88 @@ type progressSaver struct {
 	nextSaveAt, interval time.Duration
 }
 
-func (r *Replica) makeCopyProgressKey() []byte {
-	return fmt.Appendf(nil, "%s%d/%d", copyProgressPrefix, r.group, r.id)
+// makeMetadataKey returns the key of one of the replica's rows of metadata.
+func (r *Replica) makeMetadataKey(prefix string) []byte {
+	return fmt.Appendf(nil, "%s%d/%d", prefix, r.group, r.id)
 }
 
-func (l *Loader) restoreCopyProgress(store *mvcc.Store) error {
-	for _, r := range l.replicas {
-		if r.rowGaps == nil {
-			continue
-		}
-		stored, found, err := store.GetMetadata(r.makeCopyProgressKey())
-		if found && err == nil {
-			err = codec.Decode(stored, &r.receiver.progress)
-		}
-		if err != nil {
-			return fmt.Errorf("copy progress of group %d: %w", r.group, err)
-		}
+// readMetadata leaves value unchanged if the replica has no row with prefix.
+func (r *Replica) readMetadata(prefix string, value codec.Value) error {
+	key := r.makeMetadataKey(prefix)
+	stored, found, err := r.host.config.Store.GetMetadata(key)
+	if found && err == nil {
+		err = codec.Decode(stored, value)
+	}
+	if err != nil {
+		return fmt.Errorf("metadata with key=%q: %w", key, err)
 	}
 	return nil
 }
 
+func (l *Loader) restoreCopyProgress() (err error) {
+	for _, r := range l.replicas {
+		if r.rowGaps != nil {
+			err = errors.Join(err, r.readMetadata(copyProgressPrefix, &r.receiver.progress), r.readMetadata(checkProgressPrefix, &r.receiver.checker.progress))
+		}
+	}
+	return err
+}
+
 // listPendingParts returns the keys outside excluded whose rows the replica may still lack.
 func (r *Replica) listPendingParts(excluded ...rowcodec.Bounds) []copyprogress.Part {
+	return r.listUnfinishedParts(&r.receiver.progress, excluded...)
+}
+
+// listUnfinishedParts takes the progress of the streams or of the comparison. A gain of keys resets it.
+func (r *Replica) listUnfinishedParts(progress *copyprogress.Progress, excluded ...rowcodec.Bounds) []copyprogress.Part {
 	gainID := r.state.GetOwnership().GainID
-	if r.receiver.progress.GainID != gainID {
-		r.deleteCopyProgress()
-		r.receiver.progress.GainID = gainID
+	if progress.GainID != gainID {
+		r.deleteProgress(progress)
+		progress.GainID = gainID
 	}
 	var complete hlc.Timestamp
 	if gainID == r.rowGaps.gainID {
 		complete = r.rowGaps.complete // It says nothing about keys that were gained later.
 	}
-	return r.receiver.progress.ListPendingParts(r.rowGaps.getLastIndex(), complete, excluded...)
+	return progress.ListPendingParts(r.rowGaps.getLastIndex(), complete, excluded...)
+}
+
+func (r *Replica) makeProgressKey(progress *copyprogress.Progress) []byte {
+	if progress == &r.receiver.checker.progress {
+		return r.makeMetadataKey(checkProgressPrefix)
+	}
+	return r.makeMetadataKey(copyProgressPrefix)
 }
 
 // recordCopiedPart takes the applied index of the part's source.
 func (r *Replica) recordCopiedPart(part copyprogress.Part, sourceIndex uint64) {
 	progress := &r.receiver.progress
-	progress.AddPart(part)
 	progress.SourceIndex = max(progress.SourceIndex, sourceIndex)
-	r.host.session.PutMetadata(r.makeCopyProgressKey(), r.host.encode(progress))
-	if len(r.listPendingParts()) > 0 {
+	r.recordPart(progress, part)
+}
+
+func (r *Replica) recordCheckedPart(part copyprogress.Part) {
+	r.recordPart(&r.receiver.checker.progress, part)
+}
+
+func (r *Replica) recordPart(progress *copyprogress.Progress, part copyprogress.Part) {
+	progress.AddPart(part)
+	r.host.session.PutMetadata(r.makeProgressKey(progress), r.host.encode(progress))
+	if len(r.listUnfinishedParts(progress)) > 0 {
 		r.host.snapshots.saver.hasUnsavedProgress = true
 	}
 }
 
 func (r *Replica) deleteCopyProgress() {
-	if r.receiver.progress.HasParts() {
-		r.host.session.DeleteMetadata(r.makeCopyProgressKey())
+	r.deleteProgress(&r.receiver.progress)
+	r.deleteProgress(&r.receiver.checker.progress)
+}
+
+func (r *Replica) deleteProgress(progress *copyprogress.Progress) {
+	if progress.HasParts() {
+		r.host.session.DeleteMetadata(r.makeProgressKey(progress))
 	}
-	r.receiver.progress = copyprogress.Progress{}
+	*progress = copyprogress.Progress{}
 }
 
 func (h *Host) saveCopyProgressIfDue() {

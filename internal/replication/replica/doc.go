@@ -44,4 +44,6 @@
 //   - G5. It confirms no Freeze, and its spans are not collected.
 //   - G6. A stream is for the spans of one generation, which both nodes still store.
 //   - G7. A joint configuration ends only once G2 holds without the outgoing voter.
+//   - G8. The gaps also stay open until the stored rows equal those of a replica that lacks none of
+//     their entries (copy_check.go). So a defect of a stream is repaired, or costs only time.
 package replica

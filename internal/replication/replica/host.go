@@ -36,6 +36,8 @@ type Config struct {
 	ReadThreadTime func() time.Duration
 	// WaitForCopy delays a background task that reads or writes byteCount bytes for a stream of rows, while the disk is congested.
 	WaitForCopy func(byteCount int)
+	// CheckCopy runs a step of the comparison of a copy, and later calls done on the loop.
+	CheckCopy func(check CopyCheck, done func(CopyCheckResult))
 	// IsAssigned reports whether the node runs a group on this Host.
 	IsAssigned func(group *directory.Group) bool
 	// OnReadConfirmed receives the requests of HandleFreshRead that may now be passed to Handle.

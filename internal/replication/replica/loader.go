@@ -46,7 +46,7 @@ func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.G
 		l.replicas, l.byGroup[group] = append(l.replicas, r), r
 		return nil
 	})
-	return l, errors.Join(err, l.restoreContradictions(store), l.restoreUnconfirmedMarks(store), l.restoreCopyProgress(store))
+	return l, errors.Join(err, l.restoreContradictions(store), l.restoreUnconfirmedMarks(store), l.restoreCopyProgress(), l.restoreVerdicts())
 }
 
 // Replay takes the next record of the shared log that starts with LogRecordTag.

@@ -295,6 +295,7 @@ func (h *Host) destroy(r *Replica) {
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *Replica) bool { return other == r })
 	r.supersedeCheckpoint()
 	r.deleteCopyProgress()
+	r.setVerdict(Verdict{})
 	h.session.DeleteMetadata(makeCheckpointKey(r.group))
 	h.config.Registry.setHosted(r.group, false)
 	h.config.Registry.ClearUnclaimedSpans(h.session, h.context.Directory.GetGroupSpans(r.group))

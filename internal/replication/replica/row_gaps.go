@@ -114,15 +114,15 @@ func (r *Replica) tickRowGaps() bool {
 	r.removeEndedSources()
 	if len(r.listPendingParts()) > 0 {
 		r.startRowFetchIfDue()
-	} else if r.receiver.progress.SourceIndex <= r.appliedIndex {
-		// A source may have collected versions that the entries up to its own applied index read.
-		r.closeRowGaps()
+	} else {
+		r.advanceCopyCheck()
 	}
 	return true
 }
 
 func (r *Replica) closeRowGaps() {
 	r.deleteCopyProgress()
+	r.receiver.checker = copyChecker{}
 	r.rowGaps, r.receiver.isFlushingRows = nil, true
 	r.state.MarkRowsComplete()
 	r.writeCheckpoint()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -52,7 +53,8 @@ func (r *Replica) startRowStream(source *rowSource, pending copyprogress.Part, r
 		ListsKeys: requiresKeyLists || pending.Complete > 0 || r.rowGaps.spans.CountSpans() > 0,
 	}
 	source.part = copyprogress.Part{Keys: pending.Keys, GapIndex: r.rowGaps.getLastIndex(), Complete: r.state.GetCompleteTimestamp()}
-	source.importer = h.config.Store.NewImport(h.makeExportRequest(rows), mvcc.ImportTarget{Complete: r.rowGaps.complete, IncompleteSpans: r.getGainedSpans()})
+	target := mvcc.ImportTarget{Complete: r.rowGaps.complete, IncompleteSpans: r.getGainedSpans(), KeepsUnlistedKeys: r.verification.HasDifference}
+	source.importer = h.config.Store.NewImport(h.makeExportRequest(rows), target)
 	r.receiver.rowGeneration = rows.Generation
 	source.fetch.startStream(uint64(r.context.Clock.Now()), rows)
 }
@@ -122,6 +124,9 @@ func (r *Replica) finishRowStream(source *rowSource, end []byte, sourceIndex uin
 	r.context.Metrics.Add(metrics.SnapshotBlockReused, uint64(source.importer.CountReusedBlocks()))
 	source.part.Keys.Upper, source.importer = end, nil
 	r.recordCopiedPart(source.part, sourceIndex)
+	if c := &r.receiver.checker; !slices.Contains(c.sources, f.request.To) {
+		c.sources = append(c.sources, f.request.To)
+	}
 	if !f.isActive() {
 		return
 	}

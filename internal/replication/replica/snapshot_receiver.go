@@ -36,6 +36,7 @@ type snapshotReceiver struct {
 	nextRowFetchAt time.Duration
 	// stalledFetchCount is how often minRowReadTimeout has doubled.
 	stalledFetchCount int
+	checker           copyChecker
 	// isFlushingRows is set until the checkpoint without row gaps is durable.
 	isFlushingRows bool
 }

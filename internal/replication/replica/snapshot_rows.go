@@ -44,6 +44,8 @@ func (r *Replica) mayRequestRows() bool {
 func (r *Replica) listRowSources() []kv.ReplicaID {
 	getCost := func(id kv.ReplicaID) int {
 		switch {
+		case r.isKnownIncomplete(id):
+			return 4
 		case r.context.Directory.AreInOneZone(id.Node(), r.id.Node()):
 			return 0
 		case id != r.support.leader && !r.context.Liveness.IsSlow(id.Node()):

@@ -57,6 +57,8 @@ type snapshotScheduler struct {
 	flushWaiters []func()
 	isFlushing   bool
 	saver        progressSaver
+	// copyCheckCount counts the running steps of comparisons.
+	copyCheckCount int
 	// No rows are requested before rowsPausedUntil, nor limited ones before rateLimitedUntil.
 	rowsPausedUntil, rateLimitedUntil time.Duration
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 
 // This file is what package verification needs of a replica: a description of
 // the rows that it must have, and the reaction to a difference.
+
+const verdictPrefix = "verdict/"
 
 // RowState says which rows of its group a replica must have. It is zero for an absent replica.
 type RowState struct {
@@ -45,12 +48,13 @@ func (s *RowState) Code(c *codec.Codec) {
 	c.Bool(&s.LacksSpace)
 }
 
-// Verdict is the latest result of the comparison of a group's replicas. It is not durable:
-// after a restart, the next comparison finds a remaining difference again.
+// Verdict is the latest result of the comparison of a group's replicas. One with
+// a difference is stored, because the next comparison may take hours.
 type Verdict struct {
 	// ObservedAt orders the verdicts of concurrent comparisons.
 	ObservedAt hlc.Timestamp
-	// HasDifference keeps the group's ranges and healthy voters in place, since any voter may have the only copy of a row.
+	// HasDifference keeps the group's ranges and healthy voters in place, and lets no key list delete
+	// a row, since any voter may have the only copy of one.
 	HasDifference bool
 	// IncompleteReplicas are known to lack rows, and avoid the lease.
 	IncompleteReplicas []kv.ReplicaID
@@ -95,7 +99,7 @@ func (r *Replica) describeComparisonObstacle() string {
 	switch {
 	case r.isLogOnly():
 		return "has lost its rows"
-	case !r.isInitialized() || r.hasRowGaps() || r.receiver.isInstalling:
+	case !r.isInitialized() || r.receiver.isInstalling || r.hasRowGaps() && !r.mayAwaitRepair():
 		return "is receiving a snapshot"
 	case r.confirmation != nil || r.resynchronization != nil || r.isContradicted:
 		return "has an unconfirmed log"
@@ -107,6 +111,9 @@ func (r *Replica) describeComparisonObstacle() string {
 		return ""
 	}
 }
+
+// mayAwaitRepair reports whether the row gaps may stay open until a pass has removed a difference.
+func (r *Replica) mayAwaitRepair() bool { return r.verification.HasDifference && r.hasImportedRows() }
 
 // RecordVerdict ignores a verdict that is older than the replica's.
 func (h *Host) RecordVerdict(group kv.GroupID, verdict Verdict) {
@@ -123,7 +130,33 @@ func (h *Host) RecordVerdict(group kv.GroupID, verdict Verdict) {
 	if verdict.HasDifference || r.verification.HasDifference {
 		r.activate()
 	}
+	if !verdict.IsFinal {
+		// A concurrent comparison may have found other incomplete replicas.
+		verdict.IncompleteReplicas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(verdict.IncompleteReplicas, r.verification.IncompleteReplicas))))
+	}
+	r.setVerdict(verdict)
+}
+
+// setVerdict starts a flush if the verdict changes a restriction.
+func (r *Replica) setVerdict(verdict Verdict) {
+	previous, h := r.verification.Verdict, r.host
 	r.verification.Verdict = verdict
+	switch {
+	case verdict.HasDifference == previous.HasDifference && slices.Equal(verdict.IncompleteReplicas, previous.IncompleteReplicas):
+		return
+	case verdict.HasDifference:
+		h.session.PutMetadata(r.makeMetadataKey(verdictPrefix), h.encode(&verdict))
+	default:
+		h.session.DeleteMetadata(r.makeMetadataKey(verdictPrefix))
+	}
+	h.requestStoreFlush()
+}
+
+func (l *Loader) restoreVerdicts() (err error) {
+	for _, r := range l.replicas {
+		err = errors.Join(err, r.readMetadata(verdictPrefix, &r.verification.Verdict))
+	}
+	return err
 }
 
 // AppendOwnedSpans appends the ownership of each data group whose lease this host holds.

@@ -166,6 +166,32 @@ func visitItems(chunk []byte, visit func(*chunkItem) error) error {
 	return nil
 }
 
+// EditChunkForTesting returns chunk as a defective exporter might send it. edit replaces each sequence of rows.
+func EditChunkForTesting(chunk []byte, edit func([]StoredRow) []StoredRow) ([]byte, error) {
+	var writer chunkWriter
+	var rows []StoredRow
+	appendRows := func() {
+		if len(rows) > 0 {
+			rows = edit(rows)
+		}
+		for _, row := range rows {
+			writer.appendItem(chunkItem{key: row.Key, value: row.Value})
+		}
+		rows = nil
+	}
+	err := visitItems(chunk, func(item *chunkItem) error {
+		if item.kind == itemRow {
+			rows = append(rows, StoredRow{Key: item.key, Value: item.value})
+		} else {
+			appendRows()
+			writer.appendItem(*item)
+		}
+		return nil
+	})
+	appendRows()
+	return writer.encoder.Buffer(), err
+}
+
 const (
 	// maxSkipsPerChunk bounds the time of a ReadChunk that finds few rows.
 	maxSkipsPerChunk = 16 << 10

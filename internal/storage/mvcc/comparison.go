@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"hash"
@@ -15,8 +16,9 @@ import (
 const (
 	// spanSeekBytes is what the seek to a span counts toward PageRequest.MaxBytes.
 	spanSeekBytes = 8 << 10
-	// maxSkipsPerPage bounds the time of a page that finds few rows in its window.
-	maxSkipsPerPage = 4 << 10
+	// A page that finds few rows in its window ends after one omitted row for each pageBytesPerSkip
+	// of PageRequest.MaxBytes, but not before minSkipLimit.
+	pageBytesPerSkip, minSkipLimit = 64, 4 << 10
 )
 
 // StartOfRows is the Pebble key that precedes all replicated rows: outcomes, then versions, then changes.
@@ -82,9 +84,13 @@ type PageRequest struct {
 	MaxBytes uint64
 	// ListsRows asks for Page.Rows.
 	ListsRows bool
+	// Since omits the versions and changes with a lower timestamp, and the outcomes with a lower deadline.
+	Since hlc.Timestamp
+	// SelectsOutcomesByCommit applies Ceiling to the commit timestamp of an outcome, instead of its deadline.
+	SelectsOutcomesByCommit bool
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. It omits Since and SelectsOutcomesByCommit, which v0.1.1 does not decode.
 func (r *PageRequest) Code(c *codec.Codec) {
 	r.Floors.Code(c)
 	codec.Uint(c, &r.Ceiling)
@@ -110,9 +116,11 @@ type Page struct {
 	// Rows also has the base versions that are deletions. Digest and the counts
 	// omit those, because another replica may have collected them.
 	Rows []StoredRow
+	// FirstKeyTimestamp is that of the oldest version that was read of the page's first key, or zero.
+	FirstKeyTimestamp hlc.Timestamp
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. It omits FirstKeyTimestamp, which v0.1.1 does not decode.
 func (p *Page) Code(c *codec.Codec) {
 	codeBoundary(c, &p.End)
 	c.Bytes(&p.Digest)
@@ -126,8 +134,9 @@ func (p *Page) Code(c *codec.Codec) {
 func (s *Store) ReadPage(spans []kv.Span, request PageRequest) (Page, error) {
 	view := s.openView()
 	defer view.closeView()
+	view.minTimestamp = request.Since
 	reader := pageReader{request: request, spans: spans, digest: sha256.New()}
-	firstOutcome := rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(request.Floors.Outcome), nil)
+	firstOutcome := rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(max(request.Floors.Outcome, request.Since)), nil)
 	outcomeEnd := rowcodec.AppendOutcomePrefix(nil, s.getOutcomePeriod(request.LastDeadline)+1, nil)
 	err := reader.readBounds(view, rowcodec.Bounds{Lower: firstOutcome, Upper: outcomeEnd})
 	index := sort.Search(len(spans), func(index int) bool {
@@ -137,7 +146,7 @@ func (s *Store) ReadPage(spans []kv.Span, request PageRequest) (Page, error) {
 		err = reader.readBounds(view, rowcodec.MakeBounds(rowcodec.KeyspaceVersion, spans[index]))
 	}
 	if err == nil {
-		err = reader.readBounds(view, rowcodec.MakeChangeBounds(request.Floors.Change, request.Ceiling))
+		err = reader.readBounds(view, rowcodec.MakeChangeBounds(max(request.Floors.Change, request.Since), request.Ceiling))
 	}
 	if reader.page.End == nil {
 		reader.page.End = request.End
@@ -148,18 +157,19 @@ func (s *Store) ReadPage(spans []kv.Span, request PageRequest) (Page, error) {
 
 // pageReader builds one Page. It sets page.End when the page is full.
 type pageReader struct {
-	request              PageRequest
-	spans                []kv.Span
-	page                 Page
-	digest               hash.Hash
-	rowBuffer            []byte
-	seekCount, skipCount uint64
+	request                PageRequest
+	spans                  []kv.Span
+	page                   Page
+	digest                 hash.Hash
+	rowBuffer, firstPrefix []byte
+	seekCount, skipCount   uint64
 	// usedBytes counts the rows toward request.MaxBytes.
 	usedBytes uint64
+	yielder   processorYielder
 }
 
 func (r *pageReader) isFull() bool {
-	return r.usedBytes+r.seekCount*spanSeekBytes >= max(r.request.MaxBytes, 1) || r.skipCount >= maxSkipsPerPage
+	return r.usedBytes+r.seekCount*spanSeekBytes >= max(r.request.MaxBytes, 1) || r.skipCount >= max(r.request.MaxBytes/pageBytesPerSkip, minSkipLimit)
 }
 
 func (r *pageReader) readBounds(view *storeView, keys rowcodec.Bounds) error {
@@ -182,6 +192,7 @@ func (r *pageReader) readRows(iterator *mergedIterator) error {
 			r.page.End = r.request.AlignKey(copyBytes(iterator.Key()))
 			return nil
 		}
+		r.yielder.yieldIfDue(pageBytesPerSkip)
 		row, err := rowcodec.DecodeRowKey(iterator.Key())
 		if err != nil {
 			return err
@@ -191,14 +202,24 @@ func (r *pageReader) readRows(iterator *mergedIterator) error {
 			valid = iterator.SeekGE(next)
 			continue
 		}
-		if r.request.Floors.hasExpired(row) || row.Timestamp > r.request.Ceiling {
+		r.observeFirstKey(iterator.Key(), row)
+		if row.Timestamp < r.request.Since {
 			r.skipCount++
-			valid = iterator.Next()
+			valid = iterator.NextPrefix() // The other rows of this prefix are older still.
 			continue
 		}
 		value, err := iterator.ValueAndErr()
+		timestamp := row.Timestamp
+		if err == nil && row.Space == rowcodec.KeyspaceOutcome && r.request.SelectsOutcomesByCommit {
+			timestamp, err = rowcodec.DecodeOutcome(value)
+		}
 		if err != nil {
 			return err
+		}
+		if r.request.Floors.hasExpired(row) || timestamp > r.request.Ceiling {
+			r.skipCount++
+			valid = iterator.Next()
+			continue
 		}
 		isBase := r.request.IsBaseVersion(row)
 		r.addRow(iterator.Key(), value, isBase && len(value) == 0)
@@ -209,6 +230,15 @@ func (r *pageReader) readRows(iterator *mergedIterator) error {
 		}
 	}
 	return nil
+}
+
+func (r *pageReader) observeFirstKey(key []byte, row rowcodec.RowKey) {
+	if row.Space == rowcodec.KeyspaceVersion && r.firstPrefix == nil {
+		r.firstPrefix = copyBytes(rowcodec.GetPrefix(key))
+	}
+	if bytes.Equal(rowcodec.GetPrefix(key), r.firstPrefix) {
+		r.page.FirstKeyTimestamp = row.Timestamp
+	}
 }
 
 func (r *pageReader) addRow(key, value []byte, isCollectable bool) {
@@ -225,6 +255,7 @@ func (r *pageReader) addRow(key, value []byte, isCollectable bool) {
 	}
 	r.rowBuffer = rowcodec.AppendRow(r.rowBuffer[:0], key, value)
 	r.digest.Write(r.rowBuffer)
+	r.yielder.yieldIfDue(len(value))
 	r.page.RowCount++
 	r.page.ByteCount += rowBytes
 }

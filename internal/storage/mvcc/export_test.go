@@ -121,6 +121,9 @@ var (
 		"unknown marker":  encodeChunk(validOutcomeRow, chunkItem{key: validVersionRow.key, value: []byte{2}}),
 		"unsorted list":   encodeChunk(chunkItem{kind: itemKeyList, list: &keyList{keys: [][]byte{{2}, {1}}}}),
 		"unsorted table":  encodeChunk(largeVersionRow, validVersionRow),
+		"unsorted rows":   encodeChunk(validVersionRow, validOutcomeRow),
+		"repeated row":    encodeChunk(validVersionRow, validVersionRow),
+		"foreign row":     encodeChunk(chunkItem{kind: itemSection, section: &streamSection{keys: rowcodec.AllOutcomes}}, validVersionRow),
 		"short outcome":   encodeChunk(validVersionRow, chunkItem{key: validOutcomeRow.key, value: []byte{2}}),
 		"short block":     encodeChunk(makeSectionItem(true), chunkItem{kind: itemBlock, value: []byte{1}}),
 	}

@@ -33,6 +33,8 @@ type ImportTarget struct {
 	Complete hlc.Timestamp
 	// IncompleteSpans are exempt from that.
 	IncompleteSpans kv.SpanSet
+	// KeepsUnlistedKeys ignores the key lists, because their source may lack rows. The store may then keep deleted ones.
+	KeepsUnlistedKeys bool
 }
 
 // Import adds the stream of an Exporter to a store. Blocks and large sections of rows become tables, which
@@ -50,6 +52,8 @@ type Import struct {
 	header  *streamHeader
 	section *streamSection
 	end     []byte
+	// previousKey is that of the section's latest row.
+	previousKey []byte
 	// usesTables is unset on a nearly full disk. The node's own checks count the write buffer, and so let it use the last permitted byte.
 	usesTables bool
 	// sectionRows are kept until their size shows whether they fill a table, which sets isSectionInTable.
@@ -128,7 +132,7 @@ func (i *Import) addItem(item *chunkItem) error {
 		i.header, i.usesTables = item.header, !i.writer.store.lacksSpaceForImport(maxStreamSpaceFactor*i.request.MaxBytes)
 		return i.checkUnlistedSpans()
 	case itemRow:
-		return i.addRow(item.key, item.value)
+		return i.addNextRow(item.key, item.value)
 	case itemBlock:
 		return i.addBlock(item.value)
 	case itemSection:
@@ -136,8 +140,7 @@ func (i *Import) addItem(item *chunkItem) error {
 		item.section.keys = rowcodec.Bounds{Lower: copyBytes(keys.Lower), Upper: copyBytes(keys.Upper)}
 		return i.replaceSection(item.section)
 	case itemKeyList:
-		i.lists = append(i.lists, item.list)
-		return nil
+		return i.addKeyList(item.list)
 	default:
 		if !(rowcodec.Bounds{Lower: i.request.Keys.Lower, Upper: item.key}).IsRowInterval() || rowcodec.CompareKeys(item.key, i.request.Keys.Upper) > 0 {
 			return fmt.Errorf("%w: end=%x is no prefix within lower=%x and upper=%x", codec.ErrMalformed, item.key, i.request.Keys.Lower, i.request.Keys.Upper)
@@ -150,6 +153,7 @@ func (i *Import) addItem(item *chunkItem) error {
 func (i *Import) replaceSection(next *streamSection) error {
 	i.uncommittedRows = append(i.uncommittedRows, i.sectionRows...)
 	i.section, i.sectionRows, i.isSectionInTable = next, i.sectionRows[:0], next != nil && next.hasBlocks
+	i.previousKey = i.previousKey[:0]
 	if next != nil && next.continuesRun {
 		return nil
 	}
@@ -163,8 +167,32 @@ func (i *Import) acceptRow(key, value []byte) (isAccepted bool, err error) {
 	return err == nil && !isOld, err
 }
 
+func (i *Import) addKeyList(list *keyList) error {
+	keys := rowcodec.MakeBounds(rowcodec.KeyspaceVersion, list.span)
+	if !i.request.Keys.Contains(keys.Lower) || rowcodec.CompareKeys(keys.Upper, i.request.Keys.Upper) > 0 {
+		return fmt.Errorf("%w: the key list with start=%.200q and end=%.200q is outside the requested keys", codec.ErrMalformed, list.span.Start, list.span.End)
+	}
+	if !i.target.KeepsUnlistedKeys {
+		i.lists = append(i.lists, list)
+	}
+	return nil
+}
+
+// addNextRow refuses a row that is out of order or outside its section. Its exporter may have omitted others.
+func (i *Import) addNextRow(key, value []byte) error {
+	if _, err := validateRow(key, value); err != nil {
+		return err
+	}
+	if !i.section.keys.Contains(key) || len(i.previousKey) > 0 && rowcodec.CompareKeys(key, i.previousKey) <= 0 {
+		return fmt.Errorf("%w: row_key=%.200x is not above previous_key=%.200x, or not within lower=%.200x and upper=%.200x",
+			codec.ErrMalformed, key, i.previousKey, i.section.keys.Lower, i.section.keys.Upper)
+	}
+	i.previousKey = append(i.previousKey[:0], key...)
+	return i.addRow(key, value)
+}
+
 func (i *Import) addRow(key, value []byte) error {
-	if isAccepted, err := i.acceptRow(key, value); !isAccepted || !i.section.keys.Contains(key) {
+	if isAccepted, err := i.acceptRow(key, value); !isAccepted {
 		return err
 	}
 	if !i.usesTables {

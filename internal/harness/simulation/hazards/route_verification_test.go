@@ -8,6 +8,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
 )
 
@@ -49,9 +50,15 @@ func TestVerificationReplacesTheWrongDirectoryOfOneNode(t *testing.T) {
 	}
 }
 
+// routeRequests are the requests of verification that name no data group, which is their first field.
+func routeRequests(body wire.Message) bool {
+	message, isVerification := body.(*wire.Verification)
+	return isVerification && !message.IsResponse && kv.GroupID(message.Payload[0]) == kv.SystemGroupID
+}
+
 func TestMoveOfTheFormerGroupKeepsTheRowsOfAMisroutedRange(t *testing.T) {
 	s := startScript(t).openSavings()
-	held := s.holdMessages(verificationMessages)
+	held := s.holdMessages(messages{class: routeRequests})
 	s.misrouteSavings()
 	leaving := s.listMembersOfBob()[1]
 	s.listReplica(s.rival)

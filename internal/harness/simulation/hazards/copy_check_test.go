@@ -1,0 +1,293 @@
+package hazards
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/node/verification"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+)
+
+type rowEdit func([]mvcc.StoredRow) []mvcc.StoredRow
+
+// editMessages passes every message to edit, until the returned function is called.
+func (s *script) editMessages(edit func(wire.Message)) (end func()) {
+	network := s.cluster.Network
+	next := network.Interceptor
+	network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		header, envelopes := frame.Decode()
+		edited := codec.Append(nil, &header)
+		for _, envelope := range envelopes {
+			edit(envelope.Body)
+			edited = codec.Append(edited, &envelope)
+		}
+		frame.Data = edited
+		return next(frame)
+	}
+	end = func() { network.Interceptor = s.interceptFrame }
+	s.heals = append(s.heals, end)
+	return end
+}
+
+// editCopiedRows makes every sender of rows defective.
+func (s *script) editCopiedRows(edit rowEdit) (end func()) {
+	return s.editMessages(func(body wire.Message) {
+		if snapshotRows(body) {
+			chunk := body.(*wire.SnapshotChunk)
+			data, err := mvcc.EditChunkForTesting(chunk.Data, edit)
+			s.requireSuccess(err)
+			chunk.Data = data
+		}
+	})
+}
+
+func omitKeyspace(space rowcodec.Keyspace) rowEdit {
+	return func(rows []mvcc.StoredRow) []mvcc.StoredRow {
+		return slices.DeleteFunc(rows, func(row mvcc.StoredRow) bool { return rowcodec.Keyspace(row.Key[0]) == space })
+	}
+}
+
+// startLaggingScript returns the stopped preferred leaseholder of bob's group, which has missed fillGroup.
+func startLaggingScript(t *testing.T) (*script, *simulation.Host) {
+	config := smallLogs
+	config.SnapshotChunkBytes = 16 << 10
+	s := startScriptWith(t, config)
+	s.cluster.HasInjectedDifference = true
+	lagging, _, _ := s.getInitialMembers(bob)
+	crashHosts(lagging)
+	s.fillGroup()
+	return s, lagging
+}
+
+func (s *script) awaitClosedRowGaps(host *simulation.Host) {
+	s.Helper()
+	s.awaitEvent("snapshot_state_installed")
+	s.waitUntil("the row gaps are closed", func() bool { return !s.inspectReplica(bob, host).HasRowGaps })
+}
+
+func (s *script) requireNoLease(host *simulation.Host) {
+	s.Helper()
+	s.runFor(stepTimeout)
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, host).HasRowGaps, true)
+	requireEqual(s, "has_lease", s.awaitLeaseholder(bob).Host == host, false)
+	s.commitBatch(makeTransfer(1)...)
+}
+
+// requireNothingToRepair compares the stores before a pass has repaired anything.
+func (s *script) requireNothingToRepair() {
+	s.Helper()
+	s.requireEventCount("group_verified", 0)
+	s.waitUntilConverged()
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 0)
+}
+
+func TestCopyGetsTheRowsThatItsSenderOmits(t *testing.T) {
+	for name, edit := range map[string]rowEdit{
+		"versions":       omitKeyspace(rowcodec.KeyspaceVersion),
+		"outcomes":       omitKeyspace(rowcodec.KeyspaceOutcome),
+		"each first row": func(rows []mvcc.StoredRow) []mvcc.StoredRow { return rows[1:] },
+	} {
+		for _, hasThirdVoter := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s,has_third_voter=%t", name, hasThirdVoter), func(t *testing.T) {
+				s, lagging := startLaggingScript(t)
+				rows := s.openRowGap(lagging)
+				if !hasThirdVoter {
+					members := s.listMembersOfBob()
+					crashHosts(members[slices.IndexFunc(members, func(host *simulation.Host) bool { return host != lagging && host != s.awaitLeaseholder(bob).Host })])
+				}
+				s.editCopiedRows(edit)
+				rows.dropMessages()
+				s.awaitClosedRowGaps(lagging)
+				s.requireFilledReplica(lagging)
+				s.healFaults()
+				s.requireNothingToRepair()
+			})
+		}
+	}
+}
+
+func TestNewReplicaGetsTheRowsThatItsSenderOmits(t *testing.T) {
+	s := startScript(t)
+	s.cluster.HasInjectedDifference = true
+	s.fillGroup()
+	s.editCopiedRows(omitKeyspace(rowcodec.KeyspaceVersion))
+	replaced := s.listMembersOfBob()[2]
+	s.listReplica(s.observer)
+	s.awaitReplacement(bob, replaced.GetID())
+	s.requireFilledReplica(s.observer)
+	s.requireNothingToRepair()
+}
+
+// v0.1.1 responds to the probe, whose generation is the highest, as to a request with generation 0.
+func TestCopyGetsTheOmittedRowsFromAReferenceOfV011(t *testing.T) {
+	s, lagging := startLaggingScript(t)
+	s.commitBatch(makeTransfer(1)...)
+	probe, probeCount := binary.AppendUvarint(nil, math.MaxUint64), 0
+	s.editCopiedRows(omitKeyspace(rowcodec.KeyspaceVersion))
+	s.editMessages(func(body wire.Message) {
+		if message, isVerification := body.(*wire.Verification); isVerification && bytes.HasPrefix(message.Payload[1:], probe) {
+			message.Payload = bytes.Replace(message.Payload, probe, []byte{0}, 1)
+			probeCount++
+		}
+	})
+	s.restartHosts(lagging)
+	s.awaitClosedRowGaps(lagging)
+	requireEqual(s, "has_probes", probeCount > 0, true)
+	s.requireFilledReplica(lagging)
+	s.requireBalances(99, 101)
+}
+
+func TestCopyRefusesRowsThatAreOutOfOrderOrOutOfBounds(t *testing.T) {
+	for name, edit := range map[string]rowEdit{
+		"repeated": func(rows []mvcc.StoredRow) []mvcc.StoredRow { return append(rows, rows[len(rows)-1]) },
+		"reversed": func(rows []mvcc.StoredRow) []mvcc.StoredRow {
+			slices.Reverse(rows)
+			return rows
+		},
+		"foreign": func(rows []mvcc.StoredRow) []mvcc.StoredRow {
+			rows[len(rows)-1] = mvcc.StoredRow{Key: rowcodec.AppendVersionKey(nil, []byte("zoe"), 1)}
+			return rows
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, lagging := startLaggingScript(t)
+			end := s.editCopiedRows(edit)
+			s.restartHosts(lagging)
+			s.requireNoLease(lagging)
+			end()
+			s.awaitClosedRowGaps(lagging)
+			s.requireFilledReplica(lagging)
+			s.requireEventCount("digest_differed", 0)
+		})
+	}
+}
+
+func TestCopyWithAWrongValueServesOnlyAfterItsRepair(t *testing.T) {
+	s, lagging := startLaggingScript(t)
+	key := []byte(bob + "/1")
+	s.editCopiedRows(func(rows []mvcc.StoredRow) []mvcc.StoredRow {
+		for index, row := range rows {
+			if bytes.Equal(rowcodec.GetPrefix(row.Key), rowcodec.AppendPrefix(nil, rowcodec.KeyspaceVersion, key)) {
+				rows[index].Value = bytes.ReplaceAll(row.Value, []byte("v"), []byte("w"))
+			}
+		}
+		return rows
+	})
+	s.restartHosts(lagging)
+	s.requireNoLease(lagging)
+	s.requireVerification(kv.MakePointSpan(key), verification.KeepRows, 1, 0)
+	s.awaitClosedRowGaps(lagging)
+	s.transferLease(bob, lagging)
+	requireEqual(s, "has_wrong_value", strings.Contains(formatRows(s.submitGet(string(key)).awaitSuccess().GetGet().GetRows()), "w"), false)
+}
+
+func (s *script) restartMembersOfBob() {
+	s.Helper()
+	s.runFor(quietPeriod)
+	crashHosts(s.listMembersOfBob()...)
+	s.restartHosts(s.listMembersOfBob()...)
+}
+
+// startScriptWithOnlyCopy returns the one replica that has the row of openSavings. The group knows of the difference.
+func startScriptWithOnlyCopy(t *testing.T) (*script, *simulation.Host) {
+	config := smallLogs
+	config.Settings = directory.Settings{HistoryRetention: shortRetention, OutcomeRetention: shortRetention}
+	s := startScriptWith(t, config).openSavings()
+	s.commitBatch(makePut("bob/temporary", "1"))
+	s.collectDeletion("bob/temporary")
+	leader, follower, complete := s.getInitialMembers(bob)
+	leader.ClearRows(savingsSpan)
+	follower.ClearRows(savingsSpan)
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 1)
+	return s, complete
+}
+
+func TestKeyListDeletesNothingWhileTheGroupHasADifference(t *testing.T) {
+	s, complete := startScriptWithOnlyCopy(t)
+	const deletedKey = "bob/deleted"
+	s.commitBatch(makePut(deletedKey, "1"))
+	s.restartMembersOfBob()
+	s.waitUntil("the replica has applied the put", func() bool {
+		return s.inspectReplica(bob, complete).AppliedIndex == s.awaitLeaseholder(bob).LastIndex
+	})
+	s.commitBatch(makeTransfer(1)...)
+	s.runFor(quietPeriod)
+	killHosts(complete)
+	s.fillGroup()
+	deletedAt := s.commitBatch(makeDelete(deletedKey))
+	for _, host := range s.listMembersOfBob()[:2] {
+		s.waitUntil("the deletion is collected", func() bool { return host.GetHorizons().Deletion >= deletedAt })
+	}
+	s.restartHosts(complete)
+	s.requireNoLease(complete) // It still has the deleted key.
+
+	s.requireVerification(kv.MakePointSpan([]byte(deletedKey)), verification.KeepDeletions, 1, 1)
+	s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
+	s.awaitClosedRowGaps(complete)
+	s.readFromEachReplica(func() {
+		s.requireSuccess(s.checkSavings())
+		s.submitGet(deletedKey).requireRows(deletedKey + "=absent")
+	})
+}
+
+// Each catch-up would otherwise pass the loss on, through the key list of its source.
+func TestCatchUpFromAReplicaThatLacksARowRevealsTheDifference(t *testing.T) {
+	config := smallLogs
+	config.Settings = directory.Settings{HistoryRetention: shortRetention, OutcomeRetention: shortRetention}
+	s := startScriptWith(t, config).openSavings()
+	leader, damaged, lagging := s.getInitialMembers(bob)
+	s.commitBatch(makePut("bob/temporary", "1"))
+	s.runFor(quietPeriod)
+	killHosts(lagging)
+	damaged.ClearRows(savingsSpan)
+	s.fillGroup()
+	deletedAt := s.commitBatch(makeDelete("bob/temporary"))
+	s.waitUntil("the deletion is collected", func() bool { return damaged.GetHorizons().Deletion >= deletedAt })
+	s.restartHosts(lagging)
+	s.waitUntil("the group knows of the difference", func() bool { return s.inspectReplica(bob, leader).HasDifference })
+	s.requireEventCount("group_verified", 0)
+	s.runFor(quietPeriod)
+	s.requireVerification(savingsSpan, verification.KeepRows, 3, 0)
+	s.readFromEachReplica(func() { s.requireSuccess(s.checkSavings()) })
+}
+
+func TestGroupWithADifferenceKeepsItsVotersAfterARestart(t *testing.T) {
+	s, complete := startScriptWithOnlyCopy(t)
+	s.restartMembersOfBob()
+	s.listReplica(s.observer)
+	s.runFor(stepTimeout)
+	requireEqual(s, "is_voter", containsHost(s.awaitLeaseholder(bob).Voters, complete.GetID()), true)
+
+	s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
+	s.awaitReplacement(bob, complete.GetID())
+	s.requireSuccess(s.checkSavings())
+}
+
+// The writer has 1.5 times the rate of a pass.
+func TestBackgroundVerificationOvertakesAscendingKeys(t *testing.T) {
+	const batchInterval, rowsPerBatch, valueBytes, timeout = 100 * time.Millisecond, 10, 10 << 10, 40 * time.Second
+	for name, start := range map[string]func(*testing.T) *script{"long retention": startScript, "short retention": startScriptWithShortRetention} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t)
+			s.runFor(6 * time.Second) // The first round starts after 10 s.
+			value, leader := strings.Repeat("v", valueBytes), s.listMembersOfBob()[0]
+			for number := 0; s.inspectReplica(bob, leader).VerifiedAt == 0; number++ {
+				requireBelow(s, "time", s.cluster.Now(), timeout)
+				s.commitBatch(makePuts(fmt.Sprintf("%s/journal/%06d", bob, number), rowsPerBatch, value)...)
+				s.runFor(batchInterval)
+			}
+		})
+	}
+}

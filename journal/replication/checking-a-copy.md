@@ -1,0 +1,27 @@
+# Checking a copy
+
+A [defect of the exporter](../bugs/storage/copy-omits-rows-beside-large-values.md) lost rows, and nothing stood between that copy and a lease.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| A row count or a digest at the end of a stream | The code that omits a row also omits it from the digest. v0.1.1 sends none |
+| The sender reads each stream twice | It covers neither the importer nor a sender of v0.1.1 |
+| Only checks of order and bounds | They are kept, but an omission leaves a valid stream |
+| An ordinary pass before the lease | It needs all three voters, waits for old locks, omits recent outcomes, and reads the whole group after each short outage |
+| **The pages of verification, between the copy and one voter** | |
+
+## Decisions
+
+- **The comparison is the last phase of the row gap.** So the existing rules keep the replica from serving, from collecting garbage and from replacing a voter, also after a restart. Its progress is saved like that of the streams.
+- **Any possible source can be the reference,** also during a joint configuration, or with gaps of its own once it has imported them. So a majority that could finish a copy can finish its comparison.
+  Two replicas whose gaps overlap do not vouch for each other.
+- **The window ends at the copy's threshold, not at the complete timestamp.** An old lock may need a leaseholder, which may need this comparison. Above the complete timestamps the copy takes what it lacks, and ignores what only it has.
+- **Missing rows are added, not copied again.** A defect of the exporter may repeat itself.
+- **A copy that equals any one voter may serve.** If it had to equal both, a group with a difference could never replace a dead node: the pass that removes the difference needs three voters.
+- **No cluster version.** The check matters most during the rolling upgrade. A request with the highest generation, which v0.1.1 ignores, asks whether the peer decodes the additional fields. Otherwise the copy uses the pages of a pass.
+
+A row that a sender invents, with a valid key in order, keeps the copy from serving. But a pass then takes it for a fact that the others lack.
