@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net"
 	"slices"
 	"time"
 
@@ -90,7 +91,7 @@ func (f *changeFeed) readWithFailover(ctx context.Context, db *DB) error {
 		cancel()
 		if err == nil {
 			avoided = connection.node
-			err = f.readStream(ctx, connection)
+			err = f.readStream(ctx, &db.config, connection)
 		}
 		switch {
 		case !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded):
@@ -104,9 +105,23 @@ func (f *changeFeed) readWithFailover(ctx context.Context, db *DB) error {
 	}
 }
 
-func (f *changeFeed) readStream(ctx context.Context, connection *connection) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (f *changeFeed) readStream(ctx context.Context, config *Config, connection *connection) error {
+	ctx, cancel := context.WithCancelCause(connection.attachClusterID(ctx))
 	defer cancel(nil)
+	defer context.AfterFunc(connection.ctx, func() { cancel(context.Cause(connection.ctx)) })()
+	// The stream has a socket of its own. Behind an HTTP/2 proxy, unread responses would block those of other calls.
+	channel, err := createChannel(config, connection.node.address, func(dialCtx context.Context, address string) (net.Conn, error) {
+		socket, err := connection.openSocket(dialCtx, address)
+		if err == nil {
+			// Closing the channel alone would wait to flush to a silent node.
+			context.AfterFunc(ctx, func() { socket.Close() })
+		}
+		return socket, err
+	})
+	if err != nil {
+		return wrapUnavailable(err)
+	}
+	context.AfterFunc(ctx, func() { channel.Close() })
 	// The timeout grows, so that a large response eventually arrives over a slow link.
 	const maxTimeoutFactor = 10
 	silenceTimeout := changeFeedSilenceTimeout * time.Duration(min(f.failureCount+1, maxTimeoutFactor))
@@ -120,7 +135,7 @@ func (f *changeFeed) readStream(ctx context.Context, connection *connection) err
 		request.Spans = append(request.Spans, span.toMessage())
 	}
 	f.partial = nil
-	stream, err := parakvv1.NewChangeFeedClient(connection.channel).ReadChanges(ctx, request, grpc.ForceCodecV2(changeFeedCodec{}))
+	stream, err := parakvv1.NewChangeFeedClient(channel).ReadChanges(ctx, request, grpc.ForceCodecV2(changeFeedCodec{}))
 	if err != nil {
 		return convertStreamError(ctx, err)
 	}

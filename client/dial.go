@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
@@ -32,15 +33,7 @@ func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (
 	c.resolver, c.dialOverride, c.addressIndex = config.resolver, config.dialOverride, node.nextAddressIndex.Add(1)-1
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	var err error
-	c.channel, err = grpc.NewClient(tcpdial.FormatGRPCTarget(node.address), append(certs.NewDialOptions(config.getTLSConfig, config.credentials),
-		grpc.WithContextDialer(c.dialSocket),
-		grpc.WithDisableRetry(),
-		// Static windows turn off gRPC's bandwidth probes, which cost two
-		// packets per round trip.
-		grpc.WithStaticStreamWindowSize(parakvv1.MaxMessageBytes),
-		grpc.WithStaticConnWindowSize(parakvv1.MaxMessageBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)),
-	)...)
+	c.channel, err = createChannel(config, node.address, c.dialSocket)
 	if err != nil {
 		c.cancel(err)
 		return nil, fmt.Errorf("address=%s: %w", node.address, err)
@@ -53,6 +46,24 @@ func (p *pool) dialNode(ctx context.Context, node *node, replaced *connection) (
 	}
 	node.nextAddressIndex.Store(c.addressIndex)
 	return c, nil
+}
+
+func createChannel(config *Config, address string, dial dialFunc) (*grpc.ClientConn, error) {
+	return grpc.NewClient(tcpdial.FormatGRPCTarget(address), append(certs.NewDialOptions(config.getTLSConfig, config.credentials),
+		grpc.WithContextDialer(dial),
+		grpc.WithDisableRetry(),
+		// Static windows turn off gRPC's bandwidth probes, which cost two
+		// packets per round trip.
+		grpc.WithStaticStreamWindowSize(parakvv1.MaxMessageBytes),
+		grpc.WithStaticConnWindowSize(parakvv1.MaxMessageBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(parakvv1.MaxMessageBytes)),
+	)...)
+}
+
+// attachClusterID makes nodes of other clusters refuse the calls of the returned context. Every call beside
+// c.stream needs it, because a proxy routes each anew, and gRPC reconnects without a handshake.
+func (c *connection) attachClusterID(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, parakvv1.ClusterIDMetadataKey, parakvv1.FormatClusterID(c.identity.ClusterId))
 }
 
 // performHandshake takes the node's identity and clock from the stream, because GetCluster may

@@ -191,7 +191,7 @@ func (db *DB) callExpiryService(ctx context.Context, onRetry func(error), attemp
 		connection, err := db.pool.pickConnection(attemptCtx, avoided)
 		if err == nil {
 			avoided = connection.node
-			err = attempt(attemptCtx, parakvv1.NewExpiryClient(connection.channel), func() { silenceTimer.Reset(expirySilenceTimeout) })
+			err = attempt(connection.attachClusterID(attemptCtx), parakvv1.NewExpiryClient(connection.channel), func() { silenceTimer.Reset(expirySilenceTimeout) })
 			if err != nil {
 				err = convertStreamError(attemptCtx, err)
 			}

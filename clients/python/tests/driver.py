@@ -222,6 +222,8 @@ def run_request(client: parakv.Client, request: Message) -> Message:
             interrupts.check_interrupt_at_each_point(client, decode_keys(request)[0])
         case "close_at_each_point":
             interrupts.check_close_at_each_point(create_client, decode_keys(request)[0])
+        case "finalize_feed_at_each_point":
+            interrupts.check_feed_finalizer_at_each_point(client, decode_keys(request)[0])
         case "trace_calling_thread":
             interrupts.check_grpcio_stays_off_the_calling_thread(client, decode_keys(request)[0])
         case _:

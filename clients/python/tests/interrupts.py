@@ -87,6 +87,22 @@ def check_close_at_each_point(create_client: Callable[[], parakv.Client], key: b
         raise AssertionError(f"balance={row.value!r}, expected {len(timestamps)}")
 
 
+def check_feed_finalizer_at_each_point(client: parakv.Client, key: bytes) -> None:
+    """The garbage collector can close an abandoned feed within any allocation of a call."""
+    operation = parakv.put(key, "")
+    timestamp = client.commit_batch([operation]).commit_timestamp
+    for event_index in itertools.count(step=4):
+        feed = client.read_changes(timestamp - 1, spans=[(key, key + b"0")])
+        next(feed)
+        # Each endpoint has one turn, so one of these uses that of the feed.
+        has_closed = run_with_handler(
+            lambda: [client.commit_batch([operation]) for _ in range(3)], event_index, feed.close
+        )
+        feed.close()
+        if not has_closed:
+            break
+
+
 def run_until_alarm(call: Callable[[], object], seconds: float) -> None:
     """Interrupt call, which runs on the main thread, after seconds."""
     signal.signal(signal.SIGALRM, raise_interrupt)

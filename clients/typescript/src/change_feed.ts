@@ -42,11 +42,10 @@ async function* iterateChanges(pool: NodePool, request: ReadChangesRequest): Asy
   // The failures since the position last advanced.
   let failureCount = 0;
   for (;;) {
-    pool.checkOpen();
     // The timeout grows, so that a large response eventually arrives over a slow link.
     const timeoutMilliseconds = responseTimeoutMilliseconds * Math.min(failureCount + 1, maxTimeoutFactor);
     try {
-      for await (const event of readStream(pool.selectNode(), request, limits, timeoutMilliseconds)) {
+      for await (const event of readStream(pool.openStreamConnection(), request, limits, timeoutMilliseconds)) {
         if (event.timestamp > request.afterTimestamp) [request.afterTimestamp, failureCount] = [event.timestamp, 0];
         yield { ...event, timestamp: request.afterTimestamp };
       }

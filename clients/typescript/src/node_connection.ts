@@ -86,11 +86,11 @@ export class NodeConnection {
   private isClosed = false;
 
   constructor(
-    endpoint: string,
+    readonly address: string,
     credentials: ChannelCredentials,
     private readonly binding: ClusterBinding,
   ) {
-    this.channel = new GrpcClient(endpoint, credentials, channelOptions);
+    this.channel = new GrpcClient(address, credentials, channelOptions);
   }
 
   callUnary<Request, Response>(method: Method<Request, Response>, request: Request, limits: CallLimits): Promise<Response> {

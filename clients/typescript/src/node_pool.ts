@@ -6,7 +6,6 @@ const maxReplacementDelayMilliseconds = 8 * silenceTimeoutMilliseconds;
 const liveNodeTimeoutFactor = 4;
 
 interface Endpoint {
-  readonly address: string;
   connection: NodeConnection;
   /** The time for which connection has not served. */
   failureMilliseconds: number;
@@ -21,7 +20,7 @@ interface Endpoint {
 export class NodePool {
   private readonly binding = new ClusterBinding();
   private readonly endpoints: Endpoint[];
-  /** The current and the replaced connections. */
+  /** The endpoints' connections, and others for as long as they have calls. */
   private readonly connections = new Set<NodeConnection>();
   private readonly ticker = setInterval(() => this.runTick(), tickMilliseconds).unref();
   private selectionCount = 0;
@@ -32,7 +31,7 @@ export class NodePool {
     addresses: string[],
     private readonly credentials: ChannelCredentials,
   ) {
-    this.endpoints = addresses.map((address) => ({ address, connection: this.openConnection(address), failureMilliseconds: 0, replacementDelayMilliseconds: silenceTimeoutMilliseconds }));
+    this.endpoints = addresses.map((address) => ({ connection: this.openConnection(address), failureMilliseconds: 0, replacementDelayMilliseconds: silenceTimeoutMilliseconds }));
     this.runTick();
   }
 
@@ -45,6 +44,12 @@ export class NodePool {
     const candidates = servingEndpoints.length > 0 ? servingEndpoints : this.endpoints;
     this.selectionCount++;
     return candidates[this.selectionCount % candidates.length].connection;
+  }
+
+  /** Returns a connection for one stream. Behind an HTTP/2 proxy, its unread responses would block those of other calls. */
+  openStreamConnection(): NodeConnection {
+    this.checkOpen();
+    return this.openConnection(this.selectNode().address);
   }
 
   hasServingNode(): boolean {
@@ -103,7 +108,7 @@ export class NodePool {
     }
     endpoint.failureMilliseconds += tickMilliseconds;
     if (endpoint.failureMilliseconds < endpoint.replacementDelayMilliseconds) return;
-    endpoint.connection = this.openConnection(endpoint.address);
+    endpoint.connection = this.openConnection(endpoint.connection.address);
     endpoint.failureMilliseconds = 0;
     endpoint.replacementDelayMilliseconds = Math.min(2 * endpoint.replacementDelayMilliseconds || silenceTimeoutMilliseconds, maxReplacementDelayMilliseconds);
   }

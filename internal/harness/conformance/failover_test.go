@@ -2,11 +2,13 @@ package conformance
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -119,31 +121,22 @@ func TestClientsFinishLargeCallsOnASlowLink(t *testing.T) {
 	})
 }
 
-func TestClientsStayWithTheirCluster(t *testing.T) {
-	other := startCluster(t)
-	runCases(t, map[string]conformanceCase{"feedAndRead": func(e environment) {
-		config := makeConfig(e.cluster)
-		ownAddress := config.Endpoints[0]
-		var balancer tcpProxy
-		config.Endpoints, config.TimeoutMilliseconds = []string{balancer.start(e, ownAddress)}, outageTimeout.Milliseconds()
-		ownContext, closeOwnConnections := context.WithCancel(e.Context())
-		balancer.setTarget(ownContext, ownAddress)
-		run := e.subject.startDriver(e, config)
-		start := e.waitForSuccess(run, request{Call: "snapshot"}).Timestamp
-		e.runRequest(startGoDriver(e, makeConfig(other)), makeBatch(makePut(e.prefix, "other")))
-
-		otherContext, closeOtherConnections := context.WithCancel(e.Context())
-		defer closeOtherConnections()
-		balancer.setTarget(otherContext, makeConfig(other).Endpoints[0])
-		closeOwnConnections()
-		feed := make(chan response, 1)
-		go func() {
-			feed <- run(request{Call: "changes", Start: e.prefix, End: e.prefix + "z", Timestamp: start, Keys: []binary{e.prefix}})
-		}()
-		e.checkEqual("a read at another cluster", run(makeGet(e.prefix)).Error.Kind, "unavailable")
-
-		balancer.setTarget(e.Context(), ownAddress)
-		end := e.runRequest(e.connectDirectly(), makeBatch(makePut(e.prefix, "own"))).Timestamp
-		e.checkEqual("the feed", (<-feed).Transactions, [][]row{{{e.prefix, "own", true, end}}})
+// HAProxy stops reading a connection to a node while one of its streams is unread, so a consumer that commits would block itself.
+func TestFeedSharesNoConnectionWithCommits(t *testing.T) {
+	runCases(t, map[string]conformanceCase{"feed": func(e environment) {
+		var addressByMethod sync.Map
+		p := &proxy{filter: passMessage, observeCall: func(ctx context.Context, methodName string) {
+			caller, _ := peer.FromContext(ctx)
+			addressByMethod.Store(methodName, caller.Addr.String())
+		}}
+		p.setCluster(e, e.cluster)
+		run := e.subject.startDriver(e, driverConfig{Endpoints: []string{p.start(e)}, TimeoutMilliseconds: callTimeout.Milliseconds()})
+		timestamp := e.runRequest(run, makeBatch(makePut(e.prefix, "1"))).Timestamp
+		e.runRequest(run, request{Call: "changes", Start: e.prefix, End: e.prefix + "z", Timestamp: timestamp - 1<<12, Until: timestamp})
+		feedAddress, _ := addressByMethod.Load("ReadChanges")
+		for _, methodName := range []string{"CommitBatch", "Multiplex"} {
+			address, _ := addressByMethod.Load(methodName)
+			e.checkEqual("whether the feed has the connection of "+methodName, address == feedAddress, false)
+		}
 	}})
 }

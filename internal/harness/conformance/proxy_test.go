@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -11,11 +12,13 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/harness/localcluster"
 )
 
@@ -30,22 +33,37 @@ var errStalled = errors.New("the proxy stalled a call")
 // messageFilter sees each request and response in turn. An error drops the message, and becomes its call's status.
 type messageFilter func(proto.Message) error
 
+func passMessage(proto.Message) error { return nil }
+
 // proxy is a gRPC load balancer that sends each call to the next node.
 type proxy struct {
-	connections []*grpc.ClientConn
+	connections atomic.Pointer[[]*grpc.ClientConn]
 	callCount   atomic.Uint64
 	filterMutex sync.Mutex
 	filter      messageFilter
+	// observeCall may be nil.
+	observeCall func(ctx context.Context, methodName string)
 }
 
 // startProxy returns the proxy's address.
 func startProxy(t testing.TB, cluster *localcluster.Cluster, filter messageFilter) string {
 	p := &proxy{filter: filter}
+	p.setCluster(t, cluster)
+	return p.start(t)
+}
+
+// setCluster applies to new calls.
+func (p *proxy) setCluster(t testing.TB, cluster *localcluster.Cluster) {
+	var connections []*grpc.ClientConn
 	for _, node := range cluster.ListNodes() {
 		connection, err := cluster.GetConnection(node)
 		checkNoError(t, err)
-		p.connections = append(p.connections, connection)
+		connections = append(connections, connection)
 	}
+	p.connections.Store(&connections)
+}
+
+func (p *proxy) start(t testing.TB) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkNoError(t, err)
 	server := grpc.NewServer(grpc.UnknownServiceHandler(p.forwardCall), grpc.MaxRecvMsgSize(maxProxyMessageBytes))
@@ -62,11 +80,19 @@ func (p *proxy) forwardCall(_ any, downstream grpc.ServerStream) error {
 	}
 	method := descriptor.(protoreflect.MethodDescriptor)
 	// Health checks have no turn, so that consecutive calls of a client reach different nodes.
-	connection := p.connections[0]
+	connections := *p.connections.Load()
+	connection := connections[0]
 	if method.Name() != "Check" {
-		connection = p.connections[p.callCount.Add(1)%uint64(len(p.connections))]
+		connection = connections[p.callCount.Add(1)%uint64(len(connections))]
 	}
-	upstream, err := connection.NewStream(downstream.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, path,
+	ctx := downstream.Context()
+	for _, clusterID := range metadata.ValueFromIncomingContext(ctx, parakvv1.ClusterIDMetadataKey) {
+		ctx = metadata.AppendToOutgoingContext(ctx, parakvv1.ClusterIDMetadataKey, clusterID)
+	}
+	if p.observeCall != nil {
+		p.observeCall(ctx, string(method.Name()))
+	}
+	upstream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, path,
 		grpc.MaxCallRecvMsgSize(maxProxyMessageBytes))
 	if err != nil {
 		return err

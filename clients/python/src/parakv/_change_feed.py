@@ -34,11 +34,13 @@ def read_changes(pool: NodePool, request: api.ReadChangesRequest) -> Generator[C
     # The failures since the position last advanced.
     failure_count = 0
     while True:
-        pool.check_open()
         # The timeout grows, so that a large response eventually arrives over a slow link.
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS * min(failure_count + 1, _MAX_TIMEOUT_FACTOR)
         try:
-            with closing(_read_stream(pool.select_node(), request, limits, timeout_seconds)) as events:
+            with (
+                pool.open_stream_connection() as node,
+                closing(_read_stream(node, request, limits, timeout_seconds)) as events,
+            ):
                 for event in events:
                     if event.timestamp > request.after_timestamp:
                         request.after_timestamp, failure_count = event.timestamp, 0

@@ -49,8 +49,9 @@ class NodePool:
         self._identity = identity
         self._worker = Worker(self._run_tick)
         self._metadata: Metadata = {}
-        # The current and the replaced connections.
+        # The connections of the endpoints and of streams, and others for as long as they have calls.
         self._connections: list[NodeConnection] = []
+        self._stream_connections: set[NodeConnection] = set()
         self._endpoints = [_Endpoint(address, self._open_connection(address)) for address in addresses]
         self._selection_counter = itertools.count()
         self._commits: set[_Commit] = set()
@@ -63,8 +64,18 @@ class NodePool:
             raise ClientClosedError("the client is closed")
 
     def select_node(self) -> NodeConnection:
-        candidates = self.list_serving_nodes() or [endpoint.connection for endpoint in self._endpoints]
-        return candidates[next(self._selection_counter) % len(candidates)]
+        return self._select_endpoint().connection
+
+    @contextmanager
+    def open_stream_connection(self) -> Iterator[NodeConnection]:
+        """Yield a connection for one stream. Behind an HTTP/2 proxy, its unread responses would block other calls."""
+        self.check_open()
+        connection = self._create_connection(self._select_endpoint().address)
+        try:
+            self._worker.submit_task(lambda: self._add_stream_connection(connection))
+            yield connection
+        finally:
+            self._worker.submit_task(lambda: self._stream_connections.discard(connection))
 
     def list_serving_nodes(self) -> list[NodeConnection]:
         return [endpoint.connection for endpoint in self._endpoints if endpoint.connection.is_serving]
@@ -92,6 +103,13 @@ class NodePool:
         self._commits.clear()
         self.close()
 
+    def _select_endpoint(self) -> _Endpoint:
+        candidates = [endpoint for endpoint in self._endpoints if endpoint.connection.is_serving] or self._endpoints
+        return candidates[next(self._selection_counter) % len(candidates)]
+
+    def _create_connection(self, address: str) -> NodeConnection:
+        return NodeConnection(Channel(address, self._identity, self._worker), self._worker, self._metadata)
+
     # Only the worker may call these methods.
 
     def _cancel_calls(self) -> None:
@@ -108,16 +126,23 @@ class NodePool:
         _open_pools.discard(self)
 
     def _open_connection(self, address: str) -> NodeConnection:
-        connection = NodeConnection(Channel(address, self._identity, self._worker), self._worker, self._metadata)
+        connection = self._create_connection(address)
         self._connections.append(connection)
         return connection
+
+    def _add_stream_connection(self, connection: NodeConnection) -> None:
+        if self._is_closed:
+            connection.close()
+            return
+        self._connections.append(connection)
+        self._stream_connections.add(connection)
 
     def _run_tick(self) -> None:
         for connection in self._connections:
             connection.update_health()
         for endpoint in self._endpoints:
             self._replace_failed_connection(endpoint)
-        current = [endpoint.connection for endpoint in self._endpoints]
+        current = {endpoint.connection for endpoint in self._endpoints} | self._stream_connections
         serving_node_ids = [connection.node_id for connection in self.list_serving_nodes()]
         for connection in list(self._connections):
             # Without a serving alternative, cancellation would only abort calls that may still succeed.
