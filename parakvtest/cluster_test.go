@@ -53,6 +53,7 @@ func TestParallelTestsHaveSeparateClusters(t *testing.T) {
 func TestClusterLeavesNoGoroutineOrFile(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("TMPDIR", directory)
+	t.Setenv("CACHE_DIRECTORY", directory)
 	pprof.Do(t.Context(), pprof.Labels("owner", "cluster"), func(context.Context) {
 		t.Run("cluster", func(t *testing.T) {
 			cluster := parakvtest.StartCluster(t)
@@ -89,6 +90,17 @@ func TestClientResolvesALostResponse(t *testing.T) {
 	requireCounter(t, db, "1")
 }
 
+// commitWithoutWrites must not use up LoseNextCommitResponse.
+func commitWithoutWrites(t *testing.T, db *client.DB) {
+	_, err := db.RunTransaction(t.Context(), func(transaction *client.Transaction) error {
+		_, err := transaction.Get(t.Context(), counterKey)
+		return err
+	})
+	testcheck.RequireNoError(t, err)
+	_, err = db.CommitBatch(t.Context(), client.CheckExists(counterKey))
+	testcheck.RequireNoError(t, err)
+}
+
 func TestLostResponseIsAmbiguousWhileOutcomeQueriesAreBlocked(t *testing.T) {
 	for name, commit := range map[string]func(context.Context, *client.DB) (client.CommitResult, error){
 		"batch": incrementCounter,
@@ -103,6 +115,7 @@ func TestLostResponseIsAmbiguousWhileOutcomeQueriesAreBlocked(t *testing.T) {
 			cluster := parakvtest.StartCluster(t)
 			db := connectWithCounter(t, cluster)
 			cluster.LoseNextCommitResponse()
+			commitWithoutWrites(t, db)
 			unblock := cluster.BlockOutcomeQueries()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -47,13 +50,20 @@ func runDevCluster(command *cobra.Command, directory string, basePort int) error
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
 	options := inprocess.MakeDevelopmentOptions(nil, func(index int, config *server.Config) { config.Logger = logger.With("node_index", index) })
 	options.Directory, options.BasePort = directory, basePort
-	cluster, err := inprocess.Start(command.Context(), options)
+	ctx := command.Context()
+	// SIGHUP, as from a closed terminal, would end the process before it deletes its temporary data.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
+	cluster, err := inprocess.Start(ctx, options)
 	if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "status page: http://%s/\nendpoints: %s\n", cluster.GetHTTPAddress(0), strings.Join(cluster.Endpoints, ","))
 	if err == nil {
-		cluster.WaitForFailure(command.Context())
+		cluster.WaitForFailure(ctx)
 	}
 	return errors.Join(err, cluster.Close())
 }

@@ -88,8 +88,9 @@ type Config struct {
 	ToleratedStall time.Duration
 	// MinBlockingLimit is as in node.Config.
 	MinBlockingLimit time.Duration
-	// SharedMemory is as in raftlog.Options.
+	// SharedMemory and HostStorage are as in raftlog.Options.
 	SharedMemory raftlog.SharedMemory
+	HostStorage  raftlog.HostStorage
 	// ReplaceResponse is as in node.Config.
 	ReplaceResponse func(*parakvv1.Request, *parakvv1.Response) *parakvv1.Response
 	// FS wraps the disk for the store and the log, so a test can make it fail.

@@ -86,7 +86,7 @@ func openDriver(ctx context.Context, config Config, address string, pins map[int
 			Address:        address,
 			Environment:    d,
 			Store:          store,
-			Log:            raftlog.Options{Directory: logPath, FS: config.FS, PreferDirectIO: true, HostAddress: address, ReadDiskUsage: readLogDiskUsage, SharedMemory: config.SharedMemory},
+			Log:            raftlog.Options{Directory: logPath, FS: config.FS, PreferDirectIO: true, HostAddress: address, ReadDiskUsage: readLogDiskUsage, SharedMemory: config.SharedMemory, HostStorage: config.HostStorage},
 			ShardCount:     config.ShardCount,
 			Seed:           rand.Uint64(),
 			Logger:         config.Logger,

@@ -269,6 +269,7 @@ The [design decisions](../README.md) have their own index.
 - [`Close` made commits ambiguous](clients/close-makes-commits-ambiguous.md)
 - [`Connect` failed through an isolated endpoint](clients/connect-fails-through-an-isolated-endpoint.md)
 - [A damaged page token of a sharded scan was accepted](clients/damaged-sharded-page-token-is-accepted.md)
+- [`parakv dev` kept the feed off after an interrupted first start](clients/dev-has-no-feed-after-an-interrupted-start.md)
 - [A directory refresh exceeded the message limit](clients/directory-refresh-exceeds-message-limit.md)
 - [Discarded gRPC input stayed in the buffer budget](clients/discarded-grpc-input-stays-in-buffer-budget.md)
 - [A download held commits past their deadline](clients/download-holds-commits-past-their-deadline.md)
@@ -276,7 +277,9 @@ The [design decisions](../README.md) have their own index.
 - [An error's details exceeded gRPC's default metadata limit](clients/error-details-exceed-default-grpc-metadata-limit.md)
 - [An upload that outlasted its deadline ended as ambiguous](clients/expired-upload-ends-ambiguous.md)
 - [A failed handshake chose the client's cluster](clients/failed-handshake-chooses-the-cluster.md)
+- [Behind HAProxy, a feed's backlog blocked the commits of its client](clients/feed-consumer-blocks-its-own-commits.md)
 - [A name whose first address dropped packets was unreachable](clients/first-address-of-a-name-drops-packets.md)
+- [The Go client deleted rows of another cluster behind a gRPC proxy](clients/go-client-calls-another-cluster-behind-a-proxy.md)
 - [The Go feed kept the caller's spans](clients/go-feed-keeps-the-callers-spans.md)
 - [grpcio acknowledged a ping before it reset its ended calls](clients/grpcio-acknowledges-a-ping-before-its-resets.md)
 - [No handshake succeeded behind a round-robin load balancer](clients/handshake-never-succeeds-behind-round-robin-balancer.md)
@@ -301,7 +304,9 @@ The [design decisions](../README.md) have their own index.
 - [Python and TypeScript stayed on a failed node behind a balancer](clients/python-and-typescript-stay-on-a-failed-node.md)
 - [The Python client hung after a signal handler, and at exit](clients/python-client-hangs-after-a-signal.md)
 - [The Python client stayed disconnected after all its endpoints were down](clients/python-client-stays-disconnected.md)
+- [The Python client deadlocked when an abandoned feed was collected](clients/python-deadlocks-when-a-feed-is-collected.md)
 - [A read after an ambiguous Python or TypeScript commit was not final](clients/read-after-ambiguity-is-not-final.md)
+- [A read-only commit used up `LoseNextCommitResponse`](clients/read-only-commit-uses-up-a-lost-response.md)
 - [A rejected call returned the error of another call](clients/rejected-call-returns-error-of-another-call.md)
 - [Replayed steps were answered out of order](clients/replayed-steps-are-answered-out-of-order.md)
 - [Retried transactions kept a client on a drained node](clients/retried-transactions-keep-client-on-drained-node.md)
@@ -321,6 +326,7 @@ The [design decisions](../README.md) have their own index.
 - [Small calls timed out behind an upload if no connection was free](clients/small-calls-time-out-behind-an-upload.md)
 - [Steps behind a lock wait counted as a slow client](clients/steps-behind-a-lock-wait-count-as-a-slow-client.md)
 - [Stream resets mislead nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)
+- [`parakvtest`, `dev` and `demo` left run records behind](clients/temporary-clusters-leave-run-records.md)
 - [TypeScript and Python committed after a refused step](clients/transaction-commits-after-a-refused-step.md)
 - [A burst made TypeScript commits ambiguous without a fault](clients/typescript-burst-makes-commits-ambiguous.md)
 - [TypeScript committed what the caller's array held later](clients/typescript-commits-later-contents-of-its-array.md)

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/lemonfield-pay/parakv/internal/server"
 )
 
 // SupervisorCommand is the subcommand of `parakv cluster` that calls RunSupervisor.
@@ -136,8 +138,19 @@ func removeTemporaryCluster(directory string) error {
 	cluster, err := Open(directory)
 	if err == nil {
 		err = endProcesses(context.Background(), cluster.nodes, syscall.SIGKILL, killTimeout)
+		removeHostFiles(cluster.nodes)
 	} else if errors.Is(err, ErrNoCluster) {
 		err = nil
 	}
 	return errors.Join(err, os.RemoveAll(directory))
+}
+
+// removeHostFiles ignores errors, because a node may have no readable log, or may not have created the files.
+func removeHostFiles(nodes []Node) {
+	for _, node := range nodes {
+		paths, _ := server.ListHostFiles(node.DataDirectory)
+		for _, path := range paths {
+			_ = os.Remove(path)
+		}
+	}
 }

@@ -41,7 +41,7 @@ type Options struct {
 	// The zero values of these fields select the defaults of `parakv init`.
 	GroupCount                                      int
 	HistoryRetention, OutcomeRetention, RepairDelay time.Duration
-	// ChangeRetention, unless it is zero, enables the change feed of a new cluster.
+	// ChangeRetention, unless it is zero, enables the change feed if that is off.
 	ChangeRetention time.Duration
 	// TLSDirectory holds the identity of all nodes, for 127.0.0.1. Empty is plaintext.
 	TLSDirectory string
@@ -108,11 +108,10 @@ func (c *Cluster) startInitialMembers(ctx context.Context) (err error) {
 		return nil
 	}
 	err = c.initializeCluster(ctx)
-	isNew := err == nil
-	if !isNew && status.Code(err) != codes.AlreadyExists {
+	if err != nil && status.Code(err) != codes.AlreadyExists {
 		return fmt.Errorf("initialize the cluster: %w", err)
 	}
-	if err := c.waitUntilServing(ctx); err != nil || !isNew || c.options.ChangeRetention == 0 {
+	if err := c.waitUntilServing(ctx); err != nil || c.options.ChangeRetention == 0 {
 		return err
 	}
 	return c.enableChangeFeed(ctx)
@@ -144,8 +143,14 @@ func (c *Cluster) enableChangeFeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	service := parakvv1.NewClusterClient(connection)
+	// An earlier start may have ended between the initialization and this step.
+	current, err := service.GetSettings(ctx, &parakvv1.GetSettingsRequest{})
+	if err != nil || current.GetChangeRetentionMicroseconds() != 0 {
+		return err
+	}
 	settings := &parakvv1.ClusterSettings{ChangeRetentionMicroseconds: new(uint64(c.options.ChangeRetention.Microseconds()))}
-	if _, err := parakvv1.NewClusterClient(connection).SetSettings(ctx, &parakvv1.SetSettingsRequest{Settings: settings}); err != nil {
+	if _, err := service.SetSettings(ctx, &parakvv1.SetSettingsRequest{Settings: settings}); err != nil {
 		return fmt.Errorf("enable the change feed: %w", err)
 	}
 	return nil

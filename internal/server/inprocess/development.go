@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/server"
+	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
 const (
@@ -25,16 +26,17 @@ func MakeDevelopmentOptions(splitKeys [][]byte, configure func(index int, config
 	}
 	memory := &processMemory{}
 	options.Configure = func(index int, config *server.Config) {
-		config.ShardCount, config.MemoryBytes, config.SharedMemory = 1, developmentMemoryBytes, memory
+		config.ShardCount, config.MemoryBytes = 1, developmentMemoryBytes
+		config.SharedMemory, config.HostStorage = memory, memory
 		configure(index, config)
 	}
 	return options
 }
 
-// processMemory implements raftlog.SharedMemory for nodes that end with their process. They
-// then restart together, so none needs to prove its continuity without the others.
+// processMemory implements raftlog.SharedMemory and raftlog.HostStorage for nodes that end with their process.
+// They then restart together, so none needs to prove its continuity without the others.
 type processMemory struct {
-	wordsByLogID sync.Map
+	wordsByLogID, recordsByLogID sync.Map
 }
 
 func (m *processMemory) ReadWord(logID uint64) (value uint64, found bool) {
@@ -51,3 +53,29 @@ func (m *processMemory) CreateWord(logID, value uint64) (word *atomic.Uint64, re
 	m.wordsByLogID.Store(logID, word)
 	return word, func() error { return nil }, nil
 }
+
+func (m *processMemory) ReadRecord(logID uint64) (record raftlog.RunRecord, found bool) {
+	stored, found := m.recordsByLogID.Load(logID)
+	if !found {
+		return raftlog.RunRecord{}, false
+	}
+	run := stored.(*processRunRecord)
+	return raftlog.RunRecord{RunIDs: run.runIDs, End: raftlog.Position(run.end.Load()), IsFromThisBoot: true}, true
+}
+
+func (m *processMemory) CreateRecord(logID uint64, runIDs [2]uint64, end raftlog.Position) (raftlog.RunRecordWriter, error) {
+	run := &processRunRecord{runIDs: runIDs}
+	run.SetEnd(end)
+	m.recordsByLogID.Store(logID, run)
+	return run, nil
+}
+
+// processRunRecord implements raftlog.RunRecordWriter.
+type processRunRecord struct {
+	runIDs [2]uint64
+	end    atomic.Uint64
+}
+
+func (r *processRunRecord) SetEnd(end raftlog.Position) { r.end.Store(uint64(end)) }
+
+func (r *processRunRecord) Close() error { return nil }

@@ -1,9 +1,10 @@
 # Python and TypeScript followed their endpoints into another cluster
 
-**Found by** a model that wrote none of the code, comparing the guides with the known issues.
+**Found by** a model that wrote none of the code, comparing the guides with the known issues. Another, testing the clients, showed
+the lost commits.
 
-**Symptom.** After another cluster took over an address, reads returned its rows, and a feed resumed there at the position of the
-first cluster.
+**Symptom.** After another cluster took over one endpoint's address, a third of the acknowledged commits went there, reads
+returned its rows, and a feed resumed there at the position of the first cluster.
 
 **Cause.** Neither client sent `parakv-cluster-id`.
 
