@@ -68,6 +68,9 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster, options Res
 		return result, fmt.Errorf("the restore of backup_id=%v into this cluster has ended, with restored_through=%d; restore into a new cluster", result.BackupID, state.RestoredThrough)
 	default:
 		result.UnfinishedParts, err = s.restoreSnapshot(ctx, cluster, backup.ID(state.RestoreId), options)
+		if err != nil && state.RestoreId == 0 && s.isClosedForOtherSnapshot(ctx, cluster, options) {
+			return s.Restore(ctx, cluster, options)
+		}
 		if err != nil || len(result.UnfinishedParts) > 0 {
 			return result, err
 		}
@@ -84,6 +87,13 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster, options Res
 		return result, err
 	}
 	return result, requested.checkRestoredThrough(ctx, result.RestoredThrough, options)
+}
+
+// isClosedForOtherSnapshot tells whether a process that began at the same time has chosen another snapshot, which this one can join.
+func (s *Source) isClosedForOtherSnapshot(ctx context.Context, cluster *bulk.Cluster, options RestoreOptions) bool {
+	chosen, err := s.manifest.selectSnapshot(0, cmp.Or(options.Until, s.manifest.RecoveryPoint))
+	state, _ := cluster.GetRestoreState(ctx)
+	return err == nil && state.GetRestoreId() != 0 && backup.ID(state.RestoreId) != chosen.BackupID && s.refreshManifest(ctx) == nil
 }
 
 // checkRestoredThrough fails if another command has ended the replay at a timestamp that options do not ask for.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -170,4 +171,30 @@ func TestFollowerReportsTheEndOfItsBackupAndStaysPromotable(t *testing.T) {
 	_, err = standby.promote(p.store)
 	testcheck.RequireNoError(t, err)
 	standby.checkEqualsSource(p.testCluster, at)
+}
+
+// readHookStore calls beforeOpen when it opens a substore.
+type readHookStore struct {
+	objectstore.Store
+	beforeOpen func()
+}
+
+func (s readHookStore) OpenSubstore(name string) objectstore.Store {
+	s.beforeOpen()
+	return s.Store.OpenSubstore(name)
+}
+
+func TestCommandJoinsAnotherThatChoseAnEarlierSnapshotMeanwhile(t *testing.T) {
+	p, target := startPrimary(t, ArchiveOptions{SnapshotInterval: 200 * time.Millisecond}), startCluster(t, 0)
+	at := p.commitAndArchive()
+	waitUntil(t, "a later snapshot was complete", func() bool { return p.archive.summary.Load().GetLastSnapshotTimestamp() > at })
+	testcheck.RequireNoError(t, p.archive.stop())
+	m := openSource(t, p.store).manifest
+	closeCluster := sync.OnceFunc(func() {
+		if err := target.SetRestore(t.Context(), uint64(m.Snapshots[0].BackupID), true, m.Snapshots[0].Timestamp); err != nil {
+			t.Error(err)
+		}
+	})
+	testcheck.RequireNoError(t, target.restoreUntil(readHookStore{p.store, closeCluster}, m.RecoveryPoint))
+	target.checkEqualsSource(p.testCluster, at)
 }
