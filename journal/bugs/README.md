@@ -363,6 +363,20 @@ The [design decisions](../README.md) have their own index.
 - [A resumed restore wrote beside another client's rows](backup/resumed-restore-writes-beside-foreign-rows.md)
 - [A superseded restore wrote into the opened cluster](backup/superseded-restore-writes-into-open-cluster.md)
 - [A writer could commit into a cluster that was closed for a restore](backup/writer-role-writes-during-restore.md)
+- [A restore expired the idempotency keys that its runbook relied on](backup/restore-counts-its-delay-as-age.md)
+- [A restore applied expiry rules that the source lacked at its timestamp](backup/restore-applies-rules-of-another-time.md)
+- [A backup that was resumed after a denial omitted the expiry rules](backup/denied-backup-omits-expiry-rules.md)
+- [A paused follower set removed expiry rules on the promoted cluster](backup/paused-follower-sets-removed-rules.md)
+- [A restore or promotion opened at the limit of an earlier command](backup/resumed-restore-keeps-another-limit.md)
+- [`promote` and `restore` reported success for a cluster that lacked their backup](backup/repeated-command-trusts-an-open-cluster.md)
+- [A standby dropped the intact segments before a damaged one](backup/standby-drops-intact-segments.md)
+- [A standby could not continue after a power loss of the backup's machine](backup/standby-stuck-after-lost-manifest.md)
+- [A corrected wall clock pruned a continuous backup within its retention](backup/clock-step-prunes-backup.md)
+- [A backup adopted a snapshot without its files, and pruned the intact one](backup/copy-adopts-snapshot-without-files.md)
+- [A snapshot that kept failing held history for good](backup/failing-snapshot-holds-history.md)
+- [The recovery runbooks committed declined transfers and dropped acknowledged ones](backup/runbooks-move-money-wrongly.md)
+- [The procedures for restarts failed on a standby](backup/standby-is-never-healthy.md)
+- [A failed export on standard output looked complete](backup/partial-export-looks-complete.md)
 
 ## Access control
 
