@@ -181,6 +181,12 @@ func runLocalWorkload(
 	if exitErr := cluster.CheckRunning(); exitErr != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "parakv: warning:", exitErr)
 	}
+	if report != nil && report.ViolationCount > 0 {
+		directory, keepErr := cluster.KeepData(command.Context())
+		if err = errors.Join(err, keepErr); keepErr == nil {
+			fmt.Fprintf(command.ErrOrStderr(), "parakv: kept the data and logs of the failed check in directory=%q\n", directory)
+		}
+	}
 	return benchResult{Report: report, Local: true, localBenchFields: &localBenchFields{
 		Nodes: options.NodeCount, Ranges: options.RangeCount, Groups: options.GroupCount, NodeFlags: options.NodeFlags,
 		ZoneDelayMS: options.ZoneDelay.Seconds() * 1000, ZoneJitterMS: options.ZoneJitter.Seconds() * 1000,

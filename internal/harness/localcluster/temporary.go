@@ -55,6 +55,16 @@ func StartTemporary(ctx context.Context, parentDirectory string, options Options
 	return cluster, nil
 }
 
+// KeepData kills the nodes of a temporary cluster, and moves its directory to a path that Close does not delete.
+func (c *Cluster) KeepData(ctx context.Context) (directory string, err error) {
+	if err := c.Kill(ctx, c.nodes); err != nil {
+		return "", err
+	}
+	removeHostFiles(c.nodes)
+	directory = filepath.Join(filepath.Dir(c.directory), strings.Replace(filepath.Base(c.directory), temporaryPrefix, "parakv-kept-", 1))
+	return directory, os.Rename(c.directory, directory)
+}
+
 // CreateDiskDirectory creates a directory below parentDirectory, or below a
 // default if that is empty. It rejects a file system in memory, where a sync is
 // free and latency metrics would be meaningless.

@@ -58,25 +58,44 @@ func (l *ledger) readStatement(ctx context.Context, db *client.DB, result *state
 	if result.balance, err = parseBalance(result.owner, row); err != nil {
 		return err
 	}
-	entryCount := 0
-	var previousKey []byte
+	rows := make([]client.Row, 0, statementEntryCount)
 	for row, err := range snapshot.Scan(ctx, entrySpan, client.ScanOptions{Reverse: true, Limit: statementEntryCount}) {
 		if err != nil {
 			return err
 		}
+		rows = append(rows, row)
+	}
+	return l.parseEntries(entrySpan, rows, result)
+}
+
+// parseEntries sets result.entries. Its error has the request and every raw row, because transfer numbers
+// alone do not tell a wrong order from a wrong key.
+func (l *ledger) parseEntries(entrySpan client.Span, rows []client.Row, result *statement) error {
+	for index, row := range rows {
 		id, isOwn := l.parseKey(row.Key)
 		var buffer [maxValueBytes]byte
-		if !isOwn || entryCount == statementEntryCount || !bytes.HasPrefix(row.Key, entrySpan.Start) ||
-			row.CommitTimestamp > result.timestamp || !bytes.Equal(row.Value, l.appendRowValue(buffer[:0], id)) {
-			return fmt.Errorf("row %d of account=%d has key=%q, value=%q and commit_timestamp=%d, expected one of its entries up to commit_timestamp=%d",
-				entryCount, result.owner, row.Key, row.Value, row.CommitTimestamp, result.timestamp)
+		var expected string
+		switch {
+		case index == statementEntryCount:
+			expected = "the end of the scan"
+		case !isOwn || !bytes.HasPrefix(row.Key, entrySpan.Start) || id.getTransfer() >= math.MaxUint32:
+			expected = "a key of this run and account"
+		case row.CommitTimestamp > result.timestamp:
+			expected = fmt.Sprintf("a commit up to that of the balance, commit_timestamp=%d", result.timestamp)
+		case !bytes.Equal(row.Value, l.appendRowValue(buffer[:0], id)):
+			expected = "the value of its key"
+		case index > 0 && bytes.Compare(row.Key, rows[index-1].Key) >= 0:
+			expected = "a lower key"
+		default:
+			result.entries[index] = uint32(id.getTransfer() + 1)
+			continue
 		}
-		if id.getTransfer() >= math.MaxUint32 || (previousKey != nil && bytes.Compare(row.Key, previousKey) >= 0) {
-			return fmt.Errorf("row %d of account=%d has key=%x after previous_key=%x, expected a lower key of this run", entryCount, result.owner, row.Key, previousKey)
+		var rawRows []byte
+		for _, row := range rows {
+			rawRows = fmt.Appendf(rawRows, " %x=%q@%d", row.Key, row.Value, row.CommitTimestamp)
 		}
-		previousKey = row.Key
-		result.entries[entryCount] = uint32(id.getTransfer() + 1)
-		entryCount++
+		return fmt.Errorf("row %d of account=%d is wrong, expected %s; the reverse scan of start=%x end=%x at timestamp=%d returned%s",
+			index, result.owner, expected, entrySpan.Start, entrySpan.End, result.snapshotTimestamp, rawRows)
 	}
 	return nil
 }
