@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,10 @@ import (
 
 // expirySilenceTimeout exceeds the time in which a node responds to a call of the Expiry service, or reports its progress.
 const expirySilenceTimeout = parakvv1.DefaultRequestTimeout + 2*time.Second
+
+// maxCutoffDelay is how long after its start a count or deletion may place its cutoff. It covers
+// the lag of one node's clock and of its response, so the cutoff is above all earlier commits.
+const maxCutoffDelay = 250 * time.Millisecond
 
 // DeletionCause marks a transaction of the change feed that no client has committed.
 type DeletionCause int32
@@ -34,7 +39,7 @@ type ExpiryRule struct {
 func (db *DB) ListExpiryRules(ctx context.Context) (rules []ExpiryRule, err error) {
 	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
-	err = db.callExpiryService(ctx, nil, func(ctx context.Context, service parakvv1.ExpiryClient, _ func()) error {
+	err = db.callExpiryService(ctx, nil, func(ctx context.Context, service expiryService, _ func()) error {
 		listed, err := service.ListExpiryRules(ctx, &parakvv1.ListExpiryRulesRequest{})
 		for _, rule := range listed.GetRules() {
 			rules = append(rules, ExpiryRule{Prefix: rule.Prefix, Age: time.Duration(rule.AgeMicroseconds) * time.Microsecond})
@@ -45,30 +50,34 @@ func (db *DB) ListExpiryRules(ctx context.Context) (rules []ExpiryRule, err erro
 }
 
 // SetExpiryRule adds a rule, or changes the Age of the one with that Prefix. It applies to existing rows too, so
-// check the prefix with CountRows first. It needs the admin role. After ErrUnavailable, the rule may have been set.
+// check the prefix with CountRows first. It needs the admin role. After ErrUnavailable, the rule may have been set,
+// but not after the call's deadline.
 func (db *DB) SetExpiryRule(ctx context.Context, rule ExpiryRule) error {
 	message := &parakvv1.ExpiryRule{Prefix: rule.Prefix, AgeMicroseconds: uint64(max(rule.Age, 0).Microseconds())}
 	if failure := parakvv1.ValidateExpiryRule(message); failure != nil {
 		return convertError(failure)
 	}
-	return db.changeExpiryRules(ctx, func(ctx context.Context, service parakvv1.ExpiryClient, version uint64) (*parakvv1.ExpiryRules, error) {
-		return service.SetExpiryRule(ctx, &parakvv1.SetExpiryRuleRequest{Rule: message, ObservedDirectoryVersion: version})
+	return db.changeExpiryRules(ctx, func(ctx context.Context, service expiryService, version uint64) (*parakvv1.ExpiryRules, error) {
+		deadline, _ := ctx.Deadline()
+		return service.SetExpiryRule(ctx, &parakvv1.SetExpiryRuleRequest{
+			Rule: message, ObservedDirectoryVersion: version, DeadlineMicroseconds: service.connection.convertToClusterTime(deadline),
+		})
 	})
 }
 
 // RemoveExpiryRule removes the rule with exactly that prefix, if there is one. Rows that have already
 // expired may still be deleted. It needs the admin role. After ErrUnavailable, the rule may have been removed.
 func (db *DB) RemoveExpiryRule(ctx context.Context, prefix []byte) error {
-	return db.changeExpiryRules(ctx, func(ctx context.Context, service parakvv1.ExpiryClient, version uint64) (*parakvv1.ExpiryRules, error) {
+	return db.changeExpiryRules(ctx, func(ctx context.Context, service expiryService, version uint64) (*parakvv1.ExpiryRules, error) {
 		return service.RemoveExpiryRule(ctx, &parakvv1.RemoveExpiryRuleRequest{Prefix: prefix, ObservedDirectoryVersion: version})
 	})
 }
 
 // changeExpiryRules passes the current directory version to change. That keeps an attempt that has timed out from undoing a later change.
-func (db *DB) changeExpiryRules(ctx context.Context, change func(context.Context, parakvv1.ExpiryClient, uint64) (*parakvv1.ExpiryRules, error)) error {
+func (db *DB) changeExpiryRules(ctx context.Context, change func(context.Context, expiryService, uint64) (*parakvv1.ExpiryRules, error)) error {
 	ctx, cancel := ensureDeadline(ctx, db.config.RequestTimeout)
 	defer cancel()
-	return db.callExpiryService(ctx, nil, func(ctx context.Context, service parakvv1.ExpiryClient, _ func()) error {
+	return db.callExpiryService(ctx, nil, func(ctx context.Context, service expiryService, _ func()) error {
 		listed, err := service.ListExpiryRules(ctx, &parakvv1.ListExpiryRulesRequest{})
 		if err == nil {
 			_, err = change(ctx, service, listed.DirectoryVersion)
@@ -81,9 +90,11 @@ func (db *DB) changeExpiryRules(ctx context.Context, change func(context.Context
 type RowSelection struct {
 	// Prefix must not be empty.
 	Prefix []byte
-	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call takes the moment at which
-	// the cluster first answers. In an outage, that can be long after the call began, and rows that were written meanwhile are selected.
+	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call
+	// takes the moment of StartedAt, or up to 250 ms later. An outage or a lock does not delay that moment.
 	Before Timestamp
+	// StartedAt is the start of the call if it is zero. A caller that first had to connect passes its own start.
+	StartedAt time.Time
 	// OnProgress, if set, is called about every second, on the goroutine of the call.
 	OnProgress func(SpanProgress)
 }
@@ -123,17 +134,23 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 			selection.OnProgress(progress)
 		}
 	}
-	onRetry := func(err error) { reportProgress(err.Error()) }
+	onRetry, startedAt := func(err error) { reportProgress(err.Error()) }, cmp.Or(selection.StartedAt, time.Now())
+	err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) error {
+		return limitBeforeTimestamp(ctx, service.connection, startedAt, &progress.Before)
+	})
+	if err != nil {
+		return progress, err
+	}
 	if !isCountOnly {
 		// Every deleting request has this timestamp, so one that was abandoned and arrives late deletes no later row.
-		err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service parakvv1.ExpiryClient, _ func()) error {
+		err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) error {
 			return resolveBeforeTimestamp(ctx, service, selection.Prefix, &progress.Before)
 		})
 		if err != nil {
 			return progress, err
 		}
 	}
-	err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service parakvv1.ExpiryClient, resetTimeout func()) error {
+	err = db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, resetTimeout func()) error {
 		// A count starts again, and a deletion finds only the rows that remain.
 		start, earlierRowCount := service.DeleteSpan, progress.RowCount
 		if isCountOnly {
@@ -152,8 +169,22 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 	return progress, err
 }
 
-// resolveBeforeTimestamp replaces a zero or future timestamp with the present. The end of ctx ends the count that it starts.
-func resolveBeforeTimestamp(ctx context.Context, service parakvv1.ExpiryClient, prefix []byte, before *Timestamp) error {
+// limitBeforeTimestamp replaces a zero or later timestamp with the cluster time at maxCutoffDelay after
+// startedAt. Unlike a snapshot, the reading of one node's clock waits for no group and no lock.
+func limitBeforeTimestamp(ctx context.Context, connection *connection, startedAt time.Time, before *Timestamp) error {
+	cluster, err := parakvv1.NewKeyValueClient(connection.channel).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+	if err != nil {
+		return err
+	}
+	limit, err := MakeTimestamp(Timestamp(cluster.ClusterTime).ToTime().Add(maxCutoffDelay - time.Since(startedAt)))
+	if err == nil {
+		*before = min(cmp.Or(*before, limit), limit)
+	}
+	return err
+}
+
+// resolveBeforeTimestamp replaces a future timestamp with the present. The end of ctx ends the count that it starts.
+func resolveBeforeTimestamp(ctx context.Context, service expiryService, prefix []byte, before *Timestamp) error {
 	stream, err := service.CountRows(ctx, &parakvv1.RowSelection{Prefix: prefix, BeforeTimestamp: uint64(*before)})
 	if err != nil {
 		return err
@@ -179,8 +210,14 @@ func receiveSpanProgress(stream grpc.ServerStreamingClient[parakvv1.SpanProgress
 	}
 }
 
+// expiryService is the Expiry service of the node of connection.
+type expiryService struct {
+	parakvv1.ExpiryClient
+	connection *connection
+}
+
 // expiryAttempt calls one node, and returns the error of gRPC. It calls resetTimeout whenever the node reports progress.
-type expiryAttempt func(ctx context.Context, service parakvv1.ExpiryClient, resetTimeout func()) error
+type expiryAttempt func(ctx context.Context, service expiryService, resetTimeout func()) error
 
 // callExpiryService repeats attempt on one node after another, until it has a final result or ctx ends. onRetry may be nil.
 func (db *DB) callExpiryService(ctx context.Context, onRetry func(error), attempt expiryAttempt) error {
@@ -191,7 +228,8 @@ func (db *DB) callExpiryService(ctx context.Context, onRetry func(error), attemp
 		connection, err := db.pool.pickConnection(attemptCtx, avoided)
 		if err == nil {
 			avoided = connection.node
-			err = attempt(connection.attachClusterID(attemptCtx), parakvv1.NewExpiryClient(connection.channel), func() { silenceTimer.Reset(expirySilenceTimeout) })
+			service := expiryService{parakvv1.NewExpiryClient(connection.channel), connection}
+			err = attempt(connection.attachClusterID(attemptCtx), service, func() { silenceTimer.Reset(expirySilenceTimeout) })
 			if err != nil {
 				err = convertStreamError(attemptCtx, err)
 			}

@@ -17,7 +17,7 @@ func newDeleteSpanCommand() *cobra.Command {
 		Short: "Delete all rows with a prefix",
 		Long: `First prints how many rows it selects, and some of their keys. With --confirm it then
 deletes them, in many transactions. A row that is written after the printed cutoff stays.
-The cutoff is --older-than, or the moment at which the cluster first answers if that is earlier.
+The cutoff is --older-than, or the start of the command if that is earlier.
 TIME is RFC 3339 or a commit timestamp.`,
 		Example: "  parakv delete-span --prefix audit/ --older-than 2030-01-01T00:00:00Z --confirm",
 		Args:    cobra.NoArgs,
@@ -26,6 +26,7 @@ TIME is RFC 3339 or a commit timestamp.`,
 	var selection client.RowSelection
 	command.Flags().Var((*timeFlag)(&selection.Before), "older-than", "delete only the rows whose latest write precedes this")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		selection.StartedAt = time.Now()
 		selection.Prefix, err = flags.decodePrefix()
 		if err != nil {
 			return err
@@ -42,7 +43,7 @@ TIME is RFC 3339 or a commit timestamp.`,
 			if !flags.isConfirmed {
 				return newUnconfirmedError("no row was deleted")
 			}
-			selection.Before = counted.Before
+			selection.Before, selection.StartedAt = counted.Before, time.Time{}
 			return deleteSpan(command, db, printer, selection)
 		})
 	}

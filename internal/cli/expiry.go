@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -47,7 +48,9 @@ it then sets the rule, which applies to those rows too. The age of a row counts 
 			if !flags.isConfirmed {
 				return newUnconfirmedError("the rule was not set")
 			}
-			if err := db.SetExpiryRule(ctx, rule); err != nil {
+			if err := db.SetExpiryRule(ctx, rule); errors.Is(err, client.ErrUnavailable) {
+				return fmt.Errorf("%w; the rule may have been set, so check 'parakv expiry list', or run 'parakv expiry remove'", err)
+			} else if err != nil {
 				return err
 			}
 			return printer.printExpiryRule(rule)
@@ -101,11 +104,15 @@ func newExpiryRemoveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// Even without a rule, the removal supersedes a delayed request that would set one.
+			if err := db.RemoveExpiryRule(ctx, prefix); err != nil {
+				return err
+			}
 			// After a mistyped prefix, the operator must not believe that the deletions have stopped.
 			if !slices.ContainsFunc(rules, func(rule client.ExpiryRule) bool { return slices.Equal(rule.Prefix, prefix) }) {
 				return fmt.Errorf("no rule has --prefix=%q; see 'parakv expiry list'", flags.prefix)
 			}
-			return db.RemoveExpiryRule(ctx, prefix)
+			return nil
 		})
 	}
 	return command

@@ -3,18 +3,22 @@ package node
 import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/node/control"
 	"github.com/lemonfield-pay/parakv/internal/node/expiry"
 )
 
-// ReplaceExpiryRule is directory.Directory.ReplaceExpiryRule for the cluster, with the precondition
-// of ChangeSettings. Any goroutine may call it.
-func (n *Node) ReplaceExpiryRule(rule directory.ExpiryRule, observedVersion uint64, done func(*parakvv1.Error)) {
-	n.changeMaintenance(n.control.directoryCache.EditDirectory, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
+// ReplaceExpiryRule is directory.Directory.ReplaceExpiryRule for the cluster, if precondition holds.
+// Any goroutine may call it.
+func (n *Node) ReplaceExpiryRule(rule directory.ExpiryRule, precondition Precondition, done func(*parakvv1.Error)) {
+	propose := func(edit control.Edit, hasEffect control.EffectCheck, done func(error)) {
+		n.control.directoryCache.EditDirectoryBefore(precondition.getDeadline(), edit, hasEffect, done)
+	}
+	n.changeMaintenance(propose, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
 		next, failure := current.ReplaceExpiryRule(rule)
 		if failure != nil {
 			return nil, failure
 		}
-		return next, convertSupersession(next.RecordExpiryCommand(current, observedVersion, n.clock.Now()))
+		return next, convertSupersession(next.RecordExpiryCommand(current, precondition.ObservedVersion, n.clock.Now()))
 	}, func(current, _ *directory.Directory) bool { return current.GetExpiryAge(rule.Prefix) == rule.Age }, done)
 }
 

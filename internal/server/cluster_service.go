@@ -29,7 +29,7 @@ func (s *clusterService) SetSettings(ctx context.Context, request *parakvv1.SetS
 	}
 	applyChanges := func(stored *directory.Settings) { settings.ApplyChanges(request.Settings, stored) }
 	changed, err := s.readSettingsAfter(ctx, func(n *node.Node, done func(error)) {
-		n.ChangeSettings(applyChanges, request.ObservedDirectoryVersion, done)
+		n.ChangeSettings(applyChanges, node.Precondition{ObservedVersion: request.ObservedDirectoryVersion, DeadlineMicroseconds: request.DeadlineMicroseconds}, done)
 	})
 	if err == nil && request.Settings.GetChangeRetentionMicroseconds() != 0 {
 		err = s.waitForChangeRecording(ctx)

@@ -1,33 +1,57 @@
 package server_test
 
 import (
-	"fmt"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc/status"
-
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
-	"github.com/lemonfield-pay/parakv/internal/harness/workload"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
 func TestFeedOfARestoredClusterHasItsFirstCommit(t *testing.T) {
-	cluster, pool := servertest.StartCluster(t, servertest.Options{NodeCount: 6, RangeCount: 12, GroupCount: 6, ToleratesStalls: true}), &adminclient.Pool{}
-	defer pool.Close()
-	node, makeKey := connectNode(t, cluster.Endpoints[0]), newKeyFactory()
-	described, err := node.GetCluster(t.Context(), &parakvv1.GetClusterRequest{})
+	cluster := servertest.StartCluster(t, servertest.Options{NodeCount: 6, RangeCount: 12, GroupCount: 6, ToleratesStalls: true})
+	listed, err := parakvv1.NewMonitoringClient(connectNode(t, cluster.Endpoints[0]).connection).ListGroups(t.Context(), &parakvv1.ListGroupsRequest{})
 	requireNoError(t, err)
-	bulk, clusterID := parakvv1.NewBulkClient(node.connection), described.ClusterId
-	requireNoError(t, getError(bulk.SetRestore(t.Context(), &parakvv1.SetRestoreRequest{ClusterId: clusterID, RestoreId: 1, Closed: true})))
-	// The nodes without a replica of the system group ask for each directory change, so they get it late.
-	for _, endpoint := range cluster.Endpoints[3:] {
-		requireNoError(t, getError(connectNode(t, endpoint).SetFaults(t.Context(), &parakvv1.SetFaultsRequest{SendDelayMicroseconds: 100_000})))
+	var clusterID uint64
+	var systemEndpoints []string
+	var otherNodeIDs []uint32
+	for _, endpoint := range cluster.Endpoints {
+		described, err := connectNode(t, endpoint).GetCluster(t.Context(), &parakvv1.GetClusterRequest{})
+		requireNoError(t, err)
+		clusterID = described.ClusterId
+		if slices.Contains(listed.Groups[0].ReplicaNodeIds, described.NodeId) {
+			systemEndpoints = append(systemEndpoints, endpoint)
+		} else {
+			otherNodeIDs = append(otherNodeIDs, described.NodeId)
+		}
 	}
-	requireNoError(t, workload.EnableChangeFeed(t.Context(), pool.NewPlacement(cluster.Endpoints[:1]), time.Hour))
-	requireNoError(t, getError(bulk.SetRestore(t.Context(), &parakvv1.SetRestoreRequest{ClusterId: clusterID, RestoreId: 1})))
+	node, makeKey := connectNode(t, systemEndpoints[0]), newKeyFactory()
+	bulk := parakvv1.NewBulkClient(node.connection)
+	requireNoError(t, getError(bulk.SetRestore(t.Context(), &parakvv1.SetRestoreRequest{ClusterId: clusterID, RestoreId: 1, Closed: true})))
+	blockNodes := func(ids []uint32) {
+		for _, endpoint := range systemEndpoints {
+			requireNoError(t, getError(connectNode(t, endpoint).SetFaults(t.Context(), &parakvv1.SetFaultsRequest{BlockedNodeIds: ids})))
+		}
+	}
+
+	// The nodes without a replica of the system group learn late of the setting.
+	blockNodes(otherNodeIDs)
+	opened := make(chan error, 1)
+	go func() {
+		settings := &parakvv1.ClusterSettings{ChangeRetentionMicroseconds: new(uint64(time.Hour.Microseconds()))}
+		service := parakvv1.NewClusterClient(node.connection)
+		for t.Context().Err() == nil && getError(service.SetSettings(t.Context(), &parakvv1.SetSettingsRequest{Settings: settings})) != nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		opened <- getError(bulk.SetRestore(t.Context(), &parakvv1.SetRestoreRequest{ClusterId: clusterID, RestoreId: 1}))
+	}()
+	time.Sleep(500 * time.Millisecond)
+	if len(opened) > 0 {
+		t.Errorf("the cluster opened before the groups of node_ids=%v recorded their changes", otherNodeIDs)
+	}
+	blockNodes(nil)
+	requireNoError(t, <-opened)
 	var commitTimestamp uint64
 	waitUntil(t, func() error {
 		// A leaseholder refuses the commit until it has learned of the opening.
@@ -38,11 +62,9 @@ func TestFeedOfARestoredClusterHasItsFirstCommit(t *testing.T) {
 		return err
 	})
 
-	_, err = node.readChanges(&parakvv1.ReadChangesRequest{AfterTimestamp: 1})
-	_, text, _ := strings.Cut(status.Convert(err).Message(), "history_start=")
-	var historyStart uint64
-	requireNoError(t, getError(fmt.Sscanf(text, "%d", &historyStart)))
-	responses, err := node.readChanges(&parakvv1.ReadChangesRequest{AfterTimestamp: historyStart, UntilTimestamp: commitTimestamp})
+	restore, err := bulk.GetRestore(t.Context(), &parakvv1.GetRestoreRequest{})
+	requireNoError(t, err)
+	responses, err := node.readChanges(&parakvv1.ReadChangesRequest{AfterTimestamp: restore.HistoryStart, UntilTimestamp: commitTimestamp})
 	requireNoError(t, err)
 	if last := responses[len(responses)-1]; len(last.Transactions) != 1 {
 		t.Errorf("response=%v, expected the commit at commit_timestamp=%d", last, commitTimestamp)

@@ -392,6 +392,7 @@ The [design decisions](../README.md) have their own index.
 
 - [At a signal, `changes` truncated a line and printed no resolved timestamp](operations/changes-truncates-a-line-at-a-signal.md)
 - [`transaction cancel` aborted a transaction although the node had refused the action](operations/cancel-ignores-a-refusal.md)
+- [A delayed `expiry set` deleted rows after `expiry remove` had found no rule](operations/delayed-expiry-set-takes-effect.md)
 - [The `grpcurl` example failed, and `init` lacked two documented settings](operations/documented-commands-that-fail.md)
 - [A closed pipe killed a write command](operations/closed-pipe-kills-a-write-command.md)
 - [A command that changed nothing did not supersede a delayed one](operations/command-without-effect-supersedes-nothing.md)
@@ -416,6 +417,7 @@ The [design decisions](../README.md) have their own index.
 - [A start of 9d3c639 made later merges delete rows](operations/old-binary-compaction-loses-rows-across-tiers.md)
 - [A start of e58cde6 marked every upgraded store as lost](operations/old-binary-marks-upgraded-stores-as-lost.md)
 - [One expired certificate stopped the operator's commands](operations/one-expired-certificate-stops-operator-commands.md)
+- [`delete-span` deleted rows that were written long after it began](operations/outage-delays-the-cutoff-of-delete-span.md)
 - [`outcome` exited with code 1 for a committed transaction](operations/outcome-of-committed-transaction-exits-1.md)
 - [Placement commands trusted an isolated endpoint](operations/placement-commands-trust-isolated-endpoint.md)
 - [A quarantine at a start raised no alert](operations/quarantine-of-corrupt-log-raises-no-alert.md)

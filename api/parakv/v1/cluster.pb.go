@@ -204,8 +204,10 @@ type SetSettingsRequest struct {
 	Settings *ClusterSettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// As in SetNodeStateRequest, for a call that changed any setting.
 	ObservedDirectoryVersion uint64 `protobuf:"varint,2,opt,name=observed_directory_version,json=observedDirectoryVersion,proto3" json:"observed_directory_version,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// As in SetExpiryRuleRequest.
+	DeadlineMicroseconds uint64 `protobuf:"varint,3,opt,name=deadline_microseconds,json=deadlineMicroseconds,proto3" json:"deadline_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SetSettingsRequest) Reset() {
@@ -248,6 +250,13 @@ func (x *SetSettingsRequest) GetSettings() *ClusterSettings {
 func (x *SetSettingsRequest) GetObservedDirectoryVersion() uint64 {
 	if x != nil {
 		return x.ObservedDirectoryVersion
+	}
+	return 0
+}
+
+func (x *SetSettingsRequest) GetDeadlineMicroseconds() uint64 {
+	if x != nil {
+		return x.DeadlineMicroseconds
 	}
 	return 0
 }
@@ -513,10 +522,11 @@ const file_parakv_v1_cluster_proto_rawDesc = "" +
 	"\x1e_change_retention_microsecondsB\x1c\n" +
 	"\x1a_repair_delay_microsecondsB!\n" +
 	"\x1f_max_blocking_time_microseconds\"\x14\n" +
-	"\x12GetSettingsRequest\"\x8a\x01\n" +
+	"\x12GetSettingsRequest\"\xbf\x01\n" +
 	"\x12SetSettingsRequest\x126\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1a.parakv.v1.ClusterSettingsR\bsettings\x12<\n" +
-	"\x1aobserved_directory_version\x18\x02 \x01(\x04R\x18observedDirectoryVersion\"\x19\n" +
+	"\x1aobserved_directory_version\x18\x02 \x01(\x04R\x18observedDirectoryVersion\x123\n" +
+	"\x15deadline_microseconds\x18\x03 \x01(\x04R\x14deadlineMicroseconds\"\x19\n" +
 	"\x17GetUpgradeStatusRequest\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\"\x94\x01\n" +
 	"\rUpgradeStatus\x12%\n" +

@@ -140,6 +140,11 @@ func (m *SetSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMicroseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ObservedDirectoryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedDirectoryVersion))
 		i--
@@ -415,6 +420,9 @@ func (m *SetSettingsRequest) SizeVT() (n int) {
 	}
 	if m.ObservedDirectoryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedDirectoryVersion))
+	}
+	if m.DeadlineMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -784,6 +792,25 @@ func (m *SetSettingsRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMicroseconds", wireType)
+			}
+			m.DeadlineMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1579,6 +1606,25 @@ func (m *SetSettingsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMicroseconds", wireType)
+			}
+			m.DeadlineMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

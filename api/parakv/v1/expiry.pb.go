@@ -180,8 +180,10 @@ type SetExpiryRuleRequest struct {
 	// If not 0, the call fails with ABORTED if any rule was set or removed after this
 	// ExpiryRules.directory_version. That keeps a delayed call from undoing a later one.
 	ObservedDirectoryVersion uint64 `protobuf:"varint,2,opt,name=observed_directory_version,json=observedDirectoryVersion,proto3" json:"observed_directory_version,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// If not 0, the call has no effect after this cluster time, in Unix microseconds. From then on, ListExpiryRules shows its final result.
+	DeadlineMicroseconds uint64 `protobuf:"varint,3,opt,name=deadline_microseconds,json=deadlineMicroseconds,proto3" json:"deadline_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SetExpiryRuleRequest) Reset() {
@@ -224,6 +226,13 @@ func (x *SetExpiryRuleRequest) GetRule() *ExpiryRule {
 func (x *SetExpiryRuleRequest) GetObservedDirectoryVersion() uint64 {
 	if x != nil {
 		return x.ObservedDirectoryVersion
+	}
+	return 0
+}
+
+func (x *SetExpiryRuleRequest) GetDeadlineMicroseconds() uint64 {
+	if x != nil {
+		return x.DeadlineMicroseconds
 	}
 	return 0
 }
@@ -431,10 +440,11 @@ const file_parakv_v1_expiry_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
 	"\vis_filtered\x18\x03 \x01(\bR\n" +
 	"isFiltered\"\x18\n" +
-	"\x16ListExpiryRulesRequest\"\x7f\n" +
+	"\x16ListExpiryRulesRequest\"\xb4\x01\n" +
 	"\x14SetExpiryRuleRequest\x12)\n" +
 	"\x04rule\x18\x01 \x01(\v2\x15.parakv.v1.ExpiryRuleR\x04rule\x12<\n" +
-	"\x1aobserved_directory_version\x18\x02 \x01(\x04R\x18observedDirectoryVersion\"o\n" +
+	"\x1aobserved_directory_version\x18\x02 \x01(\x04R\x18observedDirectoryVersion\x123\n" +
+	"\x15deadline_microseconds\x18\x03 \x01(\x04R\x14deadlineMicroseconds\"o\n" +
 	"\x17RemoveExpiryRuleRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12<\n" +
 	"\x1aobserved_directory_version\x18\x02 \x01(\x04R\x18observedDirectoryVersion\"Q\n" +

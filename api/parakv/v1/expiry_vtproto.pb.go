@@ -187,6 +187,11 @@ func (m *SetExpiryRuleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMicroseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ObservedDirectoryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedDirectoryVersion))
 		i--
@@ -425,6 +430,9 @@ func (m *SetExpiryRuleRequest) SizeVT() (n int) {
 	}
 	if m.ObservedDirectoryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedDirectoryVersion))
+	}
+	if m.DeadlineMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -852,6 +860,25 @@ func (m *SetExpiryRuleRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMicroseconds", wireType)
+			}
+			m.DeadlineMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1615,6 +1642,25 @@ func (m *SetExpiryRuleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ObservedDirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMicroseconds", wireType)
+			}
+			m.DeadlineMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

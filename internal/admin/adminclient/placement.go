@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,7 @@ const (
 type directoryServices struct {
 	parakvv1.PlacementClient
 	parakvv1.ClusterClient
+	connection *grpc.ClientConn
 }
 
 // Placement calls the Placement and Cluster services on any node that responds. It learns the
@@ -59,7 +61,7 @@ func (p *Placement) call(ctx context.Context, send func(context.Context, directo
 			_, err = p.pool.fetchCluster(callCtx, connection)
 		}
 		if err == nil {
-			err = send(callCtx, directoryServices{parakvv1.NewPlacementClient(connection), parakvv1.NewClusterClient(connection)})
+			err = send(callCtx, directoryServices{parakvv1.NewPlacementClient(connection), parakvv1.NewClusterClient(connection), connection})
 		}
 		cancel()
 		switch failure := status.Convert(err); {

@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/node/expiry"
 )
 
@@ -27,7 +28,7 @@ const (
 func (h *Host) ProposeExpiryRule(rule directory.ExpiryRule, done func(error)) {
 	p, observedVersion := h.process, h.cluster.GetLatestDirectory().Version
 	p.execute(func() {
-		p.node.ReplaceExpiryRule(rule, observedVersion, func(failure *parakvv1.Error) {
+		p.node.ReplaceExpiryRule(rule, node.Precondition{ObservedVersion: observedVersion}, func(failure *parakvv1.Error) {
 			if failure != nil {
 				done(errors.New(failure.Message))
 			} else {

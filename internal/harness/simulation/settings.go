@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
 // ProposeSettings starts a change of the cluster's settings on a running host. It calls
 // done with the result, unless the host crashes first.
 func (h *Host) ProposeSettings(change func(*directory.Settings), done func(error)) {
 	p := h.process
-	p.execute(func() { p.node.ChangeSettings(change, 0, done) })
+	p.execute(func() { p.node.ChangeSettings(change, node.Precondition{}, done) })
 }
 
 // ChangeSettings runs the cluster until the proposer has published the change. The other

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -16,15 +17,22 @@ import (
 // updateDirectory proposes a successor of the cached directory. Once done is
 // called with true, the cache has that or a competing version.
 func (c *DirectoryCache) updateDirectory(next *directory.Directory, deadline time.Duration, done func(hasResponse bool)) {
-	c.proposeChange(next, false, deadline, done)
+	c.proposeChange(next, editOptions{}, deadline, done)
 }
 
-func (c *DirectoryCache) proposeChange(next *directory.Directory, changesHolds bool, deadline time.Duration, done func(hasResponse bool)) {
+// editOptions qualify the proposal of a change.
+type editOptions struct {
+	changesHolds bool
+	// callerDeadline is zero, or the cluster time after which the system group refuses the change.
+	callerDeadline hlc.Timestamp
+}
+
+func (c *DirectoryCache) proposeChange(next *directory.Directory, options editOptions, deadline time.Duration, done func(hasResponse bool)) {
 	startedAt := c.loop.Now
 	updatePriority := func(isAccepted bool) {
-		if !changesHolds && isAccepted {
+		if !options.changesHolds && isAccepted {
 			c.resumeHoldChanges()
-		} else if !changesHolds {
+		} else if !options.changesHolds {
 			c.deferHoldChanges(startedAt, c.loop.Now)
 		}
 	}
@@ -35,7 +43,7 @@ func (c *DirectoryCache) proposeChange(next *directory.Directory, changesHolds b
 		return
 	}
 	request := makeUpdateRequest(next.Version, next, next.EncodeChange(committed))
-	request.ChangesHistoryHolds = changesHolds
+	request.ChangesHistoryHolds, request.Deadline = options.changesHolds, options.callerDeadline
 	if committed.Maintenance.RestoreID == 0 && next.Maintenance.RestoreID != 0 {
 		request.Deadline = c.loop.Clock.Peek().Add(deadline - c.loop.Now)
 	}
@@ -55,7 +63,9 @@ func (c *DirectoryCache) proposeChange(next *directory.Directory, changesHolds b
 			return
 		}
 		// An abandonment has lost the cached changes. Other groups may have acted on them, so the system group takes them again.
-		c.callSystemGroup(makeUpdateRequest(result.Version+1, next, next.EncodeFullChange()), deadline, func(result *wire.DirectoryResult) { done(result != nil) })
+		repeated := makeUpdateRequest(result.Version+1, next, next.EncodeFullChange())
+		repeated.Deadline = request.Deadline
+		c.callSystemGroup(repeated, deadline, func(result *wire.DirectoryResult) { done(result != nil) })
 	})
 }
 
@@ -144,19 +154,28 @@ type EffectCheck func(current, next *directory.Directory) bool
 // effect, since that may be stale, and reports an error of edit only for a refreshed directory.
 // Any goroutine may call it, and it calls the functions on the loop.
 func (c *DirectoryCache) EditDirectory(edit Edit, hasEffect EffectCheck, done func(error)) {
-	c.proposeEdit(edit, hasEffect, false, done)
+	c.proposeEdit(edit, hasEffect, editOptions{}, done)
+}
+
+// EditDirectoryBefore is EditDirectory for a request that has no effect after the cluster time deadline, unless that is zero.
+func (c *DirectoryCache) EditDirectoryBefore(deadline hlc.Timestamp, edit Edit, hasEffect EffectCheck, done func(error)) {
+	c.proposeEdit(edit, hasEffect, editOptions{callerDeadline: deadline}, done)
 }
 
 // EditHistoryHolds is EditDirectory for a change that yields to repair and placement.
 func (c *DirectoryCache) EditHistoryHolds(edit Edit, hasEffect EffectCheck, done func(error)) {
-	c.proposeEdit(edit, hasEffect, true, done)
+	c.proposeEdit(edit, hasEffect, editOptions{changesHolds: true}, done)
 }
 
-func (c *DirectoryCache) proposeEdit(edit Edit, hasEffect EffectCheck, changesHolds bool, done func(error)) {
+func (c *DirectoryCache) proposeEdit(edit Edit, hasEffect EffectCheck, options editOptions, done func(error)) {
 	deadline := c.loop.ReadMonotonic() + directoryUpdateTimeout
 	isRefreshed := false
 	var attempt func()
 	attempt = func() {
+		if now := c.loop.Clock.Peek(); options.callerDeadline != 0 && now > options.callerDeadline {
+			done(fmt.Errorf("%w before the deadline of the request, which passed %v ago", ErrSystemGroupUnavailable, now.Sub(options.callerDeadline)))
+			return
+		}
 		next, err := edit(c.loop.Directory)
 		if err != nil && isRefreshed {
 			done(err)
@@ -171,7 +190,7 @@ func (c *DirectoryCache) proposeEdit(edit Edit, hasEffect EffectCheck, changesHo
 			})
 			return
 		}
-		c.proposeChange(next, changesHolds, deadline, func(hasResponse bool) {
+		c.proposeChange(next, options, deadline, func(hasResponse bool) {
 			switch {
 			case !hasResponse:
 				done(c.newUnavailableError())

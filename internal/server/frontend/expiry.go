@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/node/expiry"
 )
 
@@ -46,22 +47,22 @@ func (s *expiryService) SetExpiryRule(ctx context.Context, request *parakvv1.Set
 		return nil, ConvertError(failure)
 	}
 	rule := directory.ExpiryRule{Prefix: string(request.Rule.Prefix), Age: time.Duration(request.Rule.AgeMicroseconds) * time.Microsecond}
-	return s.replaceRule(ctx, rule, request.ObservedDirectoryVersion)
+	return s.replaceRule(ctx, rule, node.Precondition{ObservedVersion: request.ObservedDirectoryVersion, DeadlineMicroseconds: request.DeadlineMicroseconds})
 }
 
 func (s *expiryService) RemoveExpiryRule(ctx context.Context, request *parakvv1.RemoveExpiryRuleRequest) (*parakvv1.ExpiryRules, error) {
 	if failure := parakvv1.ValidateDeletionPrefix(request.Prefix); failure != nil {
 		return nil, ConvertError(failure)
 	}
-	return s.replaceRule(ctx, directory.ExpiryRule{Prefix: string(request.Prefix)}, request.ObservedDirectoryVersion)
+	return s.replaceRule(ctx, directory.ExpiryRule{Prefix: string(request.Prefix)}, node.Precondition{ObservedVersion: request.ObservedDirectoryVersion})
 }
 
-func (s *expiryService) replaceRule(ctx context.Context, rule directory.ExpiryRule, observedVersion uint64) (*parakvv1.ExpiryRules, error) {
+func (s *expiryService) replaceRule(ctx context.Context, rule directory.ExpiryRule, precondition node.Precondition) (*parakvv1.ExpiryRules, error) {
 	b, err := s.frontend.GetBackend()
 	if err != nil {
 		return nil, err
 	}
-	failure, err := WaitForCallback(ctx, b, func(done func(*parakvv1.Error)) { b.node.ReplaceExpiryRule(rule, observedVersion, done) })
+	failure, err := WaitForCallback(ctx, b, func(done func(*parakvv1.Error)) { b.node.ReplaceExpiryRule(rule, precondition, done) })
 	if err != nil {
 		return nil, err
 	} else if failure != nil {

@@ -8,8 +8,8 @@
 
 **Fix.** That wait also runs in a closed cluster.
 
-**Rejected.** Proposing the recording ahead of the first write: a recording starts at the time of its own entry, which would still be above
-`history_start`.
+**Rejected.** Proposing the recording ahead of the first write would miss a group that is in a handover, or that applies any other entry
+first. Three versions of the test passed without the fix, because an idle group starts to record before any write can reach it.
 
 **Test.** `TestFeedOfARestoredClusterHasItsFirstCommit` failed before. The original script passes.
 

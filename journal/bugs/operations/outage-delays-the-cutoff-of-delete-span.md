@@ -1,0 +1,14 @@
+# `delete-span` deleted rows that were written long after it began
+
+**Found by** a model that wrote none of the code, comparing the promises of the manual.
+
+**Symptom.** In an outage, the cutoff was the moment at which the cluster served again. The manual stated that.
+
+**Cause.** The cutoff was the timestamp of a snapshot, which waits for every group of the prefix and for its locks.
+
+**Fix.** The client first reads the clock of one node, which waits for nothing, and subtracts the time since the start of the command. The
+cutoff is at most 250 ms above that. Without a delay the snapshot is lower, so all earlier commits are still selected.
+
+**Test.** `TestOutageDoesNotDelayTheCutoffOfASpanDeletion` failed before.
+
+**Cost.** One more call. If no node answers at first, a step of cluster time before the reading can move the cutoff by its size.
