@@ -18,7 +18,7 @@ import { CallLimits, type NodeConnection } from "./node_connection";
 import { NodePool } from "./node_pool";
 import { parseOutcome, waitForOutcome } from "./outcome";
 import { type Bytes, copyOperations, encodeBytes, type ScanOptions, scanPages } from "./requests";
-import { createTlsCredentials, type TlsOptions } from "./tls";
+import { createTlsFactory, type TlsOptions } from "./tls";
 import { type Transaction, TransactionStream } from "./transaction";
 
 const maxBackoffMilliseconds = 200;
@@ -65,7 +65,7 @@ export class Client {
     if (endpoints.length === 0) throw new RangeError("endpoints must not be empty");
     if (!(timeoutMilliseconds > 0 && timeoutMilliseconds <= 300_000)) throw new RangeError(`timeoutMilliseconds=${timeoutMilliseconds} must be in (0, 300000]`);
     this.timeoutMilliseconds = timeoutMilliseconds;
-    this.pool = new NodePool(endpoints, tls ? createTlsCredentials(tls) : credentials.createInsecure());
+    this.pool = new NodePool(endpoints, tls ? createTlsFactory(tls) : () => credentials.createInsecure());
   }
 
   /** Applies operations in order, all or none, at most once. */

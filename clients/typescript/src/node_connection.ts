@@ -1,7 +1,8 @@
-import { type ChannelCredentials, type ClientDuplexStream, type ClientUnaryCall, Client as GrpcClient, Metadata } from "@grpc/grpc-js";
+import { type ClientDuplexStream, type ClientUnaryCall, Client as GrpcClient, Metadata } from "@grpc/grpc-js";
 import { checkMessageSize, convertError, maxMessageBytes, TransportError } from "./errors";
 import { type GetClusterResponse, KeyValueService } from "./generated/parakv/v1/key_value";
 import { HealthRequest, HealthResponse, ServingStatus } from "./generated/parakv/v1/standard_messages";
+import type { CredentialsFactory } from "./tls";
 import { TransactionIdSource } from "./transaction_id";
 
 export const tickMilliseconds = 100;
@@ -83,14 +84,15 @@ export class NodeConnection {
   private probeCount = 0;
   /** The time for which neither the probe in progress nor a call ahead of it has had a response. */
   private silenceMilliseconds = 0;
+  private certificateExpiryTime = Infinity;
   private isClosed = false;
 
   constructor(
     readonly address: string,
-    credentials: ChannelCredentials,
+    createCredentials: CredentialsFactory,
     private readonly binding: ClusterBinding,
   ) {
-    this.channel = new GrpcClient(address, credentials, channelOptions);
+    this.channel = new GrpcClient(address, createCredentials((expiryTime) => (this.certificateExpiryTime = expiryTime)), channelOptions);
   }
 
   callUnary<Request, Response>(method: Method<Request, Response>, request: Request, limits: CallLimits): Promise<Response> {
@@ -128,6 +130,7 @@ export class NodeConnection {
 
   /** Runs once per tick. Silence is counted in ticks, so that a stall of this process is not taken for the node's. */
   updateHealth(): void {
+    if (Date.now() > this.certificateExpiryTime && !this.isClosed) this.close();
     if (!this.probeLimits) {
       void this.runProbe();
       return;

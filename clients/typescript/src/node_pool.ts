@@ -1,5 +1,5 @@
-import type { ChannelCredentials } from "@grpc/grpc-js";
 import { ClusterBinding, NodeConnection, silenceTimeoutMilliseconds, tickMilliseconds } from "./node_connection";
+import type { CredentialsFactory } from "./tls";
 
 const maxReplacementDelayMilliseconds = 8 * silenceTimeoutMilliseconds;
 /** Extends the limits of calls on a silent connection whose node responds on another, because its link is probably slow. */
@@ -29,7 +29,7 @@ export class NodePool {
 
   constructor(
     addresses: string[],
-    private readonly credentials: ChannelCredentials,
+    private readonly createCredentials: CredentialsFactory,
   ) {
     this.endpoints = addresses.map((address) => ({ connection: this.openConnection(address), failureMilliseconds: 0, replacementDelayMilliseconds: silenceTimeoutMilliseconds }));
     this.runTick();
@@ -82,7 +82,7 @@ export class NodePool {
   }
 
   private openConnection(address: string): NodeConnection {
-    const connection = new NodeConnection(address, this.credentials, this.binding);
+    const connection = new NodeConnection(address, this.createCredentials, this.binding);
     this.connections.add(connection);
     return connection;
   }

@@ -1,4 +1,4 @@
-import { checkServerIdentity, type DetailedPeerCertificate } from "node:tls";
+import { checkServerIdentity, createSecureContext, type DetailedPeerCertificate } from "node:tls";
 import { type ChannelCredentials, credentials } from "@grpc/grpc-js";
 import { getCertificateId, parseRevokedIds } from "./revocation";
 
@@ -20,22 +20,34 @@ function checkRole(certificate: DetailedPeerCertificate): Error | undefined {
   return new Error(`the server's certificate has roles=[${roles.join()}], expected parakv-node`);
 }
 
-function checkRevocation(certificate: DetailedPeerCertificate, revokedIds: Set<string>): Error | undefined {
+function listChain(certificate: DetailedPeerCertificate): DetailedPeerCertificate[] {
   // A self-signed certificate is its own issuer, and a set's iteration includes what is added during it.
   const chain = new Set([certificate]);
-  for (const { raw, serialNumber, issuerCertificate } of chain) {
-    if (revokedIds.has(getCertificateId(raw))) return new Error(`the certificate with serial=${serialNumber} is revoked in ca.crl`);
-    if (issuerCertificate) chain.add(issuerCertificate);
-  }
-  return undefined;
+  for (const { issuerCertificate } of chain) if (issuerCertificate) chain.add(issuerCertificate);
+  return [...chain];
 }
 
-/** Returns credentials that accept only a server with the role node and no revoked certificate. */
-export function createTlsCredentials({ ca, certificate, key, revocationList }: TlsOptions): ChannelCredentials {
+function checkRevocation(chain: DetailedPeerCertificate[], revokedIds: Set<string>): Error | undefined {
+  const revoked = chain.find(({ raw }) => revokedIds.has(getCertificateId(raw)));
+  return revoked && new Error(`the certificate with serial=${revoked.serialNumber} is revoked in ca.crl`);
+}
+
+/** Returns the credentials of one channel. Each accepted handshake passes the Date.now() at which its server's chain expires. */
+export type CredentialsFactory = (observeExpiry: (expiryTime: number) => void) => ChannelCredentials;
+
+/** Its credentials accept only a server with the role node and no revoked certificate. */
+export function createTlsFactory({ ca, certificate, key, revocationList }: TlsOptions): CredentialsFactory {
+  if (![ca, certificate, key].every((pem) => Buffer.isBuffer(pem))) throw new TypeError("tls.ca, tls.certificate and tls.key must be Buffers");
   const revokedIds = revocationList === undefined ? new Set<string>() : parseRevokedIds(revocationList.toString());
-  return credentials.createSsl(ca, key, certificate, {
-    // This function replaces the check of the host name.
-    checkServerIdentity: (host, peer) =>
-      checkServerIdentity(host, peer) ?? checkRole(peer as DetailedPeerCertificate) ?? checkRevocation(peer as DetailedPeerCertificate, revokedIds),
-  });
+  const context = createSecureContext({ ca, cert: certificate, key });
+  return (observeExpiry) =>
+    credentials.createFromSecureContext(context, {
+      // This function replaces the check of the host name.
+      checkServerIdentity: (host, peer) => {
+        const chain = listChain(peer as DetailedPeerCertificate);
+        const error = checkServerIdentity(host, peer) ?? checkRole(chain[0]) ?? checkRevocation(chain, revokedIds);
+        if (!error) observeExpiry(Math.min(...chain.map((member) => Date.parse(member.valid_to))));
+        return error;
+      },
+    });
 }

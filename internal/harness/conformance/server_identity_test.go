@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
@@ -25,6 +26,8 @@ const serverSerial = 0x8001
 // serverIdentity describes the certificate of a server, and the client's list.
 type serverIdentity struct {
 	role, address string
+	// lifetime is an hour if it is zero.
+	lifetime time.Duration
 	// makeList returns the content of the client's ca.crl.
 	makeList func(issuer *x509.Certificate) []byte
 }
@@ -50,30 +53,61 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 	}
 	cases := map[string]conformanceCase{}
 	for name, identity := range map[string]serverIdentity{
-		"node":          {node, address, nil},
-		"anotherSerial": {node, address, revoke(1, keepList)},
-		"anotherIssuer": {node, address, revoke(serverSerial, renameIssuer(func(string) string { return "other" }))},
+		"node":          {role: node, address: address},
+		"anotherSerial": {role: node, address: address, makeList: revoke(1, keepList)},
+		"anotherIssuer": {role: node, address: address, makeList: revoke(serverSerial, renameIssuer(func(string) string { return "other" }))},
 	} {
-		cases["accepts/"+name] = func(e environment) { e.writeLargeRows(e.connectToServer(identity, callTimeout)) }
-	}
-	for name, identity := range map[string]serverIdentity{
-		"writer":          {"parakv-writer", address, nil},
-		"anotherHost":     {node, "127.0.0.2", nil},
-		"revoked":         {node, address, revoke(serverSerial, keepList)},
-		"version1":        {node, address, revoke(serverSerial, func(list *revocationList) { list.Version = 0 })},
-		"reencodedIssuer": {node, address, revoke(serverSerial, renameIssuer(strings.ToUpper))},
-		"deltaList":       {node, address, revoke(1, markAsDelta)},
-		"truncatedList":   {node, address, truncateList},
-	} {
-		cases["refuses/"+name] = func(e environment) {
-			if name == "reencodedIssuer" || name == "deltaList" {
-				e.requireLanguage("typescript", "python")
-			}
-			e.checkEqual("whether the commit failed", e.connectToServer(identity, time.Second)(makeBatch(makePut(e.prefix, "secret"))).Error.Kind != "", true)
-			e.checkValues([]binary{e.prefix}, "")
+		cases["accepts/"+name] = func(e environment) {
+			config, _ := e.startServer(identity, callTimeout)
+			e.writeLargeRows(e.subject.startDriver(e, config))
 		}
 	}
+	for name, identity := range map[string]serverIdentity{
+		"writer":          {role: "parakv-writer", address: address},
+		"anotherHost":     {role: node, address: "127.0.0.2"},
+		"revoked":         {role: node, address: address, makeList: revoke(serverSerial, keepList)},
+		"version1":        {role: node, address: address, makeList: revoke(serverSerial, func(list *revocationList) { list.Version = 0 })},
+		"reencodedIssuer": {role: node, address: address, makeList: revoke(serverSerial, renameIssuer(strings.ToUpper))},
+		"deltaList":       {role: node, address: address, makeList: revoke(1, markAsDelta)},
+		"truncatedList":   {role: node, address: address, makeList: truncateList},
+	} {
+		cases["refuses/"+name] = func(e environment) { checkRefusedServer(e, identity) }
+	}
+	cases["revokedWhileConnected"] = func(e environment) {
+		// A TypeScript client has no directory to read again.
+		e.requireLanguage("go", "python")
+		var list []byte
+		config, _ := e.startServer(serverIdentity{role: node, address: address, makeList: func(issuer *x509.Certificate) []byte {
+			list = encodeRevocationList(e, issuer, serverSerial, keepList)
+			return encodeRevocationList(e, issuer, 1, keepList)
+		}}, outageTimeout)
+		run := e.subject.startDriver(e, config)
+		e.waitForSuccess(run, makeGet(e.prefix))
+		checkNoError(e, os.WriteFile(filepath.Join(config.TLSDirectory, certs.RevocationFile), list, 0o600))
+		e.waitForFailure(run, makeGet(e.prefix))
+	}
+	cases["expiresWhileConnected"] = func(e environment) {
+		config, _ := e.startServer(serverIdentity{role: node, address: address, lifetime: 4 * time.Second}, 2*time.Second)
+		e.waitForFailure(e.subject.startDriver(e, config), makeGet(e.prefix))
+	}
 	runCases(t, cases)
+}
+
+func (e environment) waitForFailure(run driver, sent request) {
+	e.Helper()
+	for deadline := time.Now().Add(reconnectTimeout); run(sent).Error.Kind == ""; time.Sleep(10 * time.Millisecond) {
+		e.checkEqual("whether the server still answers after the timeout", time.Now().After(deadline), false)
+	}
+}
+
+// checkRefusedServer repeats its commit until the client has refused its files or a handshake, so that a mere timeout does not pass.
+func checkRefusedServer(e environment, identity serverIdentity) {
+	config, proxy := e.startServer(identity, time.Second)
+	for isRefused := false; !isRefused; {
+		kind := e.subject.startDriver(e, config)(makeBatch(makePut(e.prefix, "secret"))).Error.Kind
+		e.checkEqual("whether the server has received data", proxy.hasForwarded.Load(), false)
+		isRefused = kind != "unavailable" || proxy.hasEndedConnection.Load()
+	}
 }
 
 // revocationList is the signed part of a list.
@@ -97,8 +131,8 @@ func encodeRevocationList(t testing.TB, issuer *x509.Certificate, serial int64, 
 	return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: encoded})
 }
 
-// connectToServer reaches the cluster through a proxy that has identity.
-func (e environment) connectToServer(identity serverIdentity, timeout time.Duration) driver {
+// startServer starts a proxy of the cluster that has identity, and returns the configuration of its client.
+func (e environment) startServer(identity serverIdentity, timeout time.Duration) (driverConfig, *tcpProxy) {
 	authorityDirectory, clientDirectory, expiresAt := e.TempDir(), e.TempDir(), time.Now().Add(time.Hour)
 	authority, err := certs.CreateAuthority(authorityDirectory, expiresAt)
 	checkNoError(e, err)
@@ -113,10 +147,10 @@ func (e environment) connectToServer(identity serverIdentity, timeout time.Durat
 	key := pair.PrivateKey.(crypto.Signer)
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		SerialNumber: big.NewInt(serverSerial), Subject: pkix.Name{CommonName: "server", OrganizationalUnit: []string{identity.role}},
-		NotBefore: authority.Certificate.NotBefore, NotAfter: expiresAt, IPAddresses: []net.IP{net.ParseIP(identity.address)},
+		NotBefore: authority.Certificate.NotBefore, NotAfter: time.Now().Add(cmp.Or(identity.lifetime, time.Hour)), IPAddresses: []net.IP{net.ParseIP(identity.address)},
 	}, authority.Certificate, key.Public(), key)
 	checkNoError(e, err)
-	proxy := tcpProxy{TLS: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, NextProtos: []string{"h2"}}}
+	proxy := &tcpProxy{TLS: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, NextProtos: []string{"h2"}}}
 	address := proxy.start(e, makeConfig(e.cluster).Endpoints[0])
-	return e.subject.startDriver(e, driverConfig{Endpoints: []string{address}, TLSDirectory: clientDirectory, TimeoutMilliseconds: timeout.Milliseconds()})
+	return driverConfig{Endpoints: []string{address}, TLSDirectory: clientDirectory, TimeoutMilliseconds: timeout.Milliseconds()}, proxy
 }

@@ -18,6 +18,8 @@ type tcpProxy struct {
 	target atomic.Pointer[string]
 	// connectionContext ends the connections that were accepted while it was current.
 	connectionContext atomic.Pointer[context.Context]
+	// hasForwarded is set by the first byte, and hasEndedConnection by the end of the first connection.
+	hasForwarded, hasEndedConnection atomic.Bool
 }
 
 // start returns the proxy's address.
@@ -56,6 +58,7 @@ func (p *tcpProxy) forwardConnection(downstream net.Conn) {
 	go func() { p.copyBytes(upstream, downstream); cancel() }()
 	go func() { p.copyBytes(downstream, upstream); cancel() }()
 	<-ctx.Done()
+	p.hasEndedConnection.Store(true)
 }
 
 func (p *tcpProxy) copyBytes(destination, source net.Conn) {
@@ -63,6 +66,7 @@ func (p *tcpProxy) copyBytes(destination, source net.Conn) {
 	for {
 		byteCount, err := source.Read(buffer)
 		if err == nil {
+			p.hasForwarded.Store(true)
 			_, err = destination.Write(buffer[:byteCount])
 		}
 		if err != nil {

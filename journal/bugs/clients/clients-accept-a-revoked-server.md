@@ -17,5 +17,10 @@ if `no_proxy` matches, which would send plaintext.
 
 **Test.** `TestClientsAcceptOnlyUnrevokedNodes` and `TestConnectThroughTLSRefusesAServerThatIsNoNode`.
 
-**Cost and limits.** Python with TLS needs Unix sockets, and copies each byte once more. Its branch for macOS has not run. A
+Its first version passed for the old clients on a loaded machine, because it accepted any error, and their commits timed out.
+It now requires that the server receives no byte. Both clients also end a connection whose server's certificate expires.
+
+**Cost and limits.** On 3 busy cores, in three alternating runs with 16 threads and TLS, a Python batch took 1,350 to 1,401 µs of CPU
+time instead of 923 to 996, and a transaction 5,791 to 6,280 instead of 3,372 to 3,488. That includes the worker thread.
+Python with TLS needs Unix sockets, and copies each byte once more. Its branch for macOS has not run. A
 TypeScript program must pass the list.

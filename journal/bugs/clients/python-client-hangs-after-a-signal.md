@@ -15,3 +15,5 @@ lock again, and the finalizer of a feed waited for a lock of a stopped daemon th
 and requires that grpcio never runs on the calling thread.
 
 **Cost and limits.** Each call changes threads twice more, and each stream has one more thread.
+On 3 busy cores, in three alternating runs with 16 threads, a batch took 642 to 844 µs of CPU time instead of 745 to 937, and
+a transaction 3,535 to 4,448 instead of 2,961 to 3,156.

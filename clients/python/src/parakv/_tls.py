@@ -12,7 +12,7 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from parakv._revocation import CertificateId, get_certificate_id, parse_revoked_ids
 
@@ -21,6 +21,13 @@ _HANDSHAKE_TIMEOUT_SECONDS = 20
 # The interval at which ca.crl is read, and at which a thread notices the end of its tunnel.
 _POLL_SECONDS = 1
 _CHUNK_BYTES = 256 << 10
+
+
+class Server(NamedTuple):
+    """What a handshake has verified. expiry_time is a value of time.time()."""
+
+    chain: list[CertificateId]
+    expiry_time: float
 
 
 class TlsIdentity:
@@ -44,8 +51,8 @@ class TlsIdentity:
         if os.path.lexists(self._list_path):
             self._load_revocations()
 
-    def connect(self, endpoint: str) -> tuple[ssl.SSLSocket, list[CertificateId]]:
-        """Return a connection to a server with the role node, and its chain for check_revocation."""
+    def connect(self, endpoint: str) -> tuple[ssl.SSLSocket, Server]:
+        """Return a connection to a server with the role node, and the argument of check_server."""
         host, _, port = endpoint.rpartition(":")
         host = host.strip("[]")
         with socket.create_connection((host, int(port)), _CONNECT_TIMEOUT_SECONDS) as plain:
@@ -61,22 +68,26 @@ class TlsIdentity:
             raise ValueError(f"the server's certificate has {roles=}, expected parakv-node")
         # SSLSocket has get_verified_chain only from Python 3.13.
         chain = [ssl.PEM_cert_to_DER_cert(member.public_bytes()) for member in secured._sslobj.get_verified_chain()]
-        return secured, [get_certificate_id(member) for member in chain]
+        expiry_time = ssl.cert_time_to_seconds(secured.getpeercert()["notAfter"])
+        return secured, Server([get_certificate_id(member) for member in chain], expiry_time)
 
-    def check_revocation(self, chain: list[CertificateId]) -> None:
-        # A list that is missing or invalid leaves the previous one in use.
+    def check_server(self, server: Server) -> None:
+        """Raise ValueError once a certificate of server has expired or is revoked."""
+        if time.time() > server.expiry_time:
+            raise ValueError("the server's certificate has expired")
         with self._load_lock, suppress(OSError, ValueError):
             if time.monotonic() - self._load_time >= _POLL_SECONDS:
                 self._load_time = time.monotonic()
                 self._load_revocations()
-        for member in chain:
+        for member in server.chain:
             if member in self._revoked_ids:
                 raise ValueError(f"the certificate with serial={member.serial:X} is revoked in ca.crl")
 
     def _load_revocations(self) -> None:
         content = self._list_path.read_bytes()
         if content != self._list_content:
-            self._revoked_ids = parse_revoked_ids(content)
+            # A file that is missing, invalid or partly copied must not lift a revocation.
+            self._revoked_ids = self._revoked_ids | parse_revoked_ids(content)
             self._list_content = content
 
 
@@ -128,15 +139,15 @@ class TlsTunnel:
             if not _is_own_process(local):
                 return
             try:
-                remote, chain = self._identity.connect(self._endpoint)
+                remote, server = self._identity.connect(self._endpoint)
                 with remote:
-                    self._relay_bytes(local, remote, chain)
+                    self._relay_bytes(local, remote, server)
             except (OSError, ValueError) as error:
                 self.failure = f"endpoint={self._endpoint}: {error}"
 
-    def _relay_bytes(self, local: socket.socket, remote: ssl.SSLSocket, chain: list[CertificateId]) -> None:
+    def _relay_bytes(self, local: socket.socket, remote: ssl.SSLSocket, server: Server) -> None:
         """Copy both directions on one thread, because an SSLSocket does not allow two."""
-        self._identity.check_revocation(chain)
+        self._identity.check_server(server)
         self.failure = ""
         local.setblocking(False)
         remote.setblocking(False)
@@ -148,7 +159,7 @@ class TlsTunnel:
                 read_events = 0 if unsent_by_destination[destination] else select.POLLIN
                 poller.register(source, read_events | (select.POLLOUT if unsent_by_destination[source] else 0))
             events_by_descriptor = dict(poller.poll(_POLL_SECONDS * 1000))
-            self._identity.check_revocation(chain)
+            self._identity.check_server(server)
             for source, destination in directions:
                 with suppress(BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
                     data = unsent_by_destination[destination]
