@@ -9,6 +9,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
 )
 
@@ -56,6 +57,11 @@ func (r *run) flushStoresUntil(end time.Duration) {
 func (r *run) executeLargeValueRound() error {
 	const absence, presence = 500 * time.Millisecond, 700 * time.Millisecond
 	c, i := r.cluster, r.injector
+	// The seed's copy rate and range size are scaled down for values of a few bytes.
+	err := c.ChangeSettings(c.Hosts[0], func(settings *directory.Settings) { settings.CopyBytesPerSecond, settings.MaxRangeBytes = 4<<20, 64<<20 })
+	if err != nil {
+		return err
+	}
 	defer i.startFault("large_values", fault{func(*injector) func() { return nil }, true})()
 	for _, zone := range zoneNames {
 		end := c.now + absence + presence
