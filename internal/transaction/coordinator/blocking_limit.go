@@ -14,7 +14,8 @@ import (
 // request needs them, and then it does not matter whether the client is dead, paused or only slow. So one rule
 // covers all: an open transaction is aborted once it has blocked other requests for its blocking limit.
 //
-//  1. A leaseholder repeats a wire.Push with BlockedKey while any request waits for a lock of the transaction.
+//  1. A leaseholder repeats a wire.Push with BlockedKey while any request waits for a lock of the transaction,
+//     or is refused because of the size of its locks.
 //  2. The coordinator adds up the time between these reports, except while the transaction itself waits for the cluster.
 //  3. At the limit, or at the first report after the client has been idle for that long, it aborts the transaction.
 //  4. The retry has twice the limit, so that a slow transaction can finish, up to the setting max-blocking-time.
@@ -70,16 +71,14 @@ func (t *transaction) handleBlockingReport(key []byte) {
 	if t.connection != nil {
 		t.connection.markSilent(t.context.Now)
 	}
-	failure := parakvv1.NewError(reasonConflict, "transaction %v stayed open for blocking_limit=%v while another request needed its lock on key %.200q", t.meta.ID, limit, key)
+	failure := parakvv1.NewError(reasonConflict, "transaction %v stayed open for blocking_limit=%v while another request needed its lock on key %.200q or the space of its locks", t.meta.ID, limit, key)
 	failure.Key = slices.Clone(key)
 	t.abortAtBlockingLimit(failure)
 }
 
-// isWaitingForCluster reports whether a call of the transaction waits for a lock, or takes as long as in a failover.
+// isWaitingForCluster reports whether a call of the transaction waits for a lock, or for a failover.
 func (t *transaction) isWaitingForCluster() bool {
-	const normalCallRoundCount = 4
-	maxCallTime := max(pacing.BlockingReportInterval, normalCallRoundCount*t.context.Liveness.GetRoundTime())
-	return t.calls.IsWaiting() || t.calls.HasStalledCall(t.context.Now-maxCallTime)
+	return t.calls.IsWaiting() || t.calls.IsAwaitingFailover(t.router)
 }
 
 // getIdleTime returns for how long the transaction has waited for its client's next step.

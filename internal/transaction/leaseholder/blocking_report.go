@@ -42,6 +42,24 @@ func (l *Leaseholder) reportBlockers(r *request) {
 	}
 }
 
+// reportLargeHolders reports the transactions whose locks have at least the mean size of those that left no space for refused.
+func (l *Leaseholder) reportLargeHolders(refused *participant) {
+	if l.Context.Now < l.nextSpaceReportAt {
+		return
+	}
+	l.nextSpaceReportAt = l.Context.Now + pacing.SweepInterval
+	minLockBytes := max((l.lockBytes-refused.lockBytes)/len(l.participantOrder), 1)
+	for _, holder := range l.participantOrder {
+		if holder.participant == refused || holder.lockBytes < minLockBytes {
+			continue
+		}
+		for key := range holder.IterateKeys() {
+			l.reportBlocker(&holder.Owner, key)
+			break
+		}
+	}
+}
+
 // reportBlocker sends nothing about a transaction that is known to be committing or is younger
 // than the report interval, so ordinary contention costs no message.
 func (l *Leaseholder) reportBlocker(holder *locktable.Owner, key []byte) {

@@ -48,6 +48,10 @@ func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
 	l.locks.Unblock(&r.Waiter)
 	l.Context.Metrics.Count(metrics.RequestPaused)
 	r.pieces = progress
+	if r.participant != nil && r.hasWaited && !r.hasLockWaitEnded && r.body.GetKind() != wire.KindPrepare {
+		r.hasLockWaitEnded = true
+		l.Context.Respond(r.caller, &wire.Waiting{HasEnded: true}) // The remaining pieces count toward the blocking limit.
+	}
 	class, _ := ClassifyRequest(r.body)
 	if r.Owner == nil && l.isLongScan(r) {
 		class = bulkshare.Background

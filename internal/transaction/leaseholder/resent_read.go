@@ -12,7 +12,10 @@ import (
 func (l *Leaseholder) handleRead(body wire.Message, reader *command.Transaction, caller eventloop.Caller) {
 	if r := l.waitingReads[caller]; r != nil {
 		l.recordDelivery(r, caller)
-		l.Context.Respond(caller, &wire.Waiting{})
+		l.Context.Respond(caller, &wire.Waiting{}) // Its caller then keeps sending it within readTimeout.
+		if r.participant != nil && (!r.hasWaited || r.hasLockWaitEnded) {
+			l.Context.Respond(caller, &wire.Waiting{HasEnded: true})
+		}
 		return
 	}
 	l.startRequest(body, reader, caller)

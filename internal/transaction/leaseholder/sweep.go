@@ -92,7 +92,7 @@ func (l *Leaseholder) Tick() {
 			l.evaluate(r)
 		case r.body.GetKind() == wire.KindPrepare:
 			l.sweepWaiter(r)
-		case now-r.deliveredAt > readTimeout:
+		case now-r.deliveredAt > readTimeout+l.Context.Liveness.GetCongestionDelay():
 			l.finishRequest(r, nil)
 		case r.Owner != nil:
 			l.sweepWaiter(r)

@@ -1,6 +1,8 @@
 package leaseholder
 
 import (
+	"time"
+
 	"github.com/lemonfield-pay/parakv/internal/base/budget"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -21,6 +23,8 @@ const maxDelayedBytes = 64 << 20
 type writeUsage struct {
 	// unappliedBytes is the sum of proposal.byteCount, and lockBytes that of participant.lockBytes.
 	unappliedBytes, lockBytes int
+	// nextSpaceReportAt spaces the calls of reportLargeHolders.
+	nextSpaceReportAt time.Duration
 	// delayed has the queue of small requests, and then that of large ones.
 	delayed [2]delayQueue
 }
@@ -48,14 +52,20 @@ func (l *Leaseholder) admitPrepare(r *request, prepare *wire.Prepare) bool {
 	byteCount, ownBytes := prepare.CountBytes(), r.participant.lockBytes
 	switch {
 	case l.lockBytes-ownBytes >= lockLimits.GetLimit(ownBytes+byteCount):
-		l.Context.Metrics.Count(metrics.RequestShed)
-		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
+		l.refuseForLockSpace(r)
 	case !l.admitCommand(prepare, r.caller, byteCount):
 		l.finishRequest(r, nil)
 	default:
 		return true
 	}
 	return false
+}
+
+// refuseForLockSpace rejects a Prepare for which the locks of other transactions leave no space.
+func (l *Leaseholder) refuseForLockSpace(r *request) {
+	l.Context.Metrics.Count(metrics.RequestShed)
+	l.reportLargeHolders(r.participant)
+	l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
 }
 
 // admitCommand reports whether the log may take the request's command of byteCount

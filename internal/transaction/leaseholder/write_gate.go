@@ -83,8 +83,7 @@ func (l *Leaseholder) reserveLockSpace(r *request, prepare *wire.Prepare, admiss
 	case r.participant.lockBytes+byteCount > maxBytes:
 		l.refusePrepare(r, wire.CauseFullDisk, admission.LockLimitNode)
 	case l.lockBytes+byteCount > maxBytes, l.lockBytes+byteCount > maxBytes/2 && l.hasOlderLockHolder(r.participant):
-		l.Context.Metrics.Count(metrics.RequestShed)
-		l.finishRequest(r, &wire.PrepareResult{Status: wire.PrepareOverloaded})
+		l.refuseForLockSpace(r)
 	default:
 		return true
 	}

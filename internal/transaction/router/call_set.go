@@ -3,7 +3,6 @@ package router
 import (
 	"iter"
 	"slices"
-	"time"
 )
 
 // CallSet tracks the calls of one operation, so that they can be cancelled together.
@@ -58,7 +57,14 @@ func (s *CallSet) IsWaiting() bool {
 	return slices.ContainsFunc(s.calls, func(c *Call) bool { return c.id != 0 && c.waiting })
 }
 
-// HasStalledCall reports whether any outstanding request has no leaseholder to go to, or was sent before sentBefore.
-func (s *CallSet) HasStalledCall(sentBefore time.Duration) bool {
-	return slices.ContainsFunc(s.calls, func(c *Call) bool { return c.id != 0 && (c.target == 0 || c.sentAt < sentBefore) })
+// IsAwaitingFailover reports whether any outstanding request has no leaseholder to go to, or one that is slow or seems to have failed.
+// The age of a request is no evidence, because a healthy leaseholder may take long for it.
+func (s *CallSet) IsAwaitingFailover(router *Router) bool {
+	liveness := router.context.Liveness
+	for call := range s.IterateOutstanding() {
+		if !router.IsRouted(call.Group) || (call.target != 0 && (liveness.IsSlow(call.target) || liveness.HasOverdueReply(call.target, router.context.Now))) {
+			return true
+		}
+	}
+	return false
 }

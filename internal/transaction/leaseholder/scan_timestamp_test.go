@@ -1,0 +1,102 @@
+package leaseholder_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/bulkshare"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+func makeEntryKey(index int) string { return fmt.Sprintf("entry/%05d", index) }
+
+func (g *testGroup) commitEntries(firstIndex, count int) {
+	var writes []kv.Write
+	for index := range count {
+		writes = append(writes, makePut(makeEntryKey(firstIndex+index), "1"))
+	}
+	g.commitWrites(writes...)
+}
+
+func makeLatestEntriesScan(timestamp hlc.Timestamp, rowCount uint32) *wire.Scan {
+	return &wire.Scan{Timestamp: timestamp, Reverse: true, MaxRowCount: rowCount, IsFresh: true, SkipMicroseconds: 10_000_000}
+}
+
+func (g *testGroup) requireRenewedRows(call wire.CallID, expectedKeys ...string) *wire.ScanResult {
+	g.t.Helper()
+	result := requireResponse[*wire.ScanResult](g, call)
+	var keys []string
+	for _, row := range result.Rows {
+		keys = append(keys, string(row.Key))
+		requireAscending(g.t, row.Version.Timestamp, result.NewerTimestamp)
+	}
+	requireEqual(g.t, "keys", strings.Join(keys, " "), strings.Join(expectedKeys, " "))
+	requireEqual(g.t, "is_at_newer_timestamp", result.IsAtNewerTimestamp(), true)
+	return result
+}
+
+func TestDelayedFreshScanPassesNoNewerRows(t *testing.T) {
+	g := startGroup(t)
+	g.commitEntries(0, 10)
+	scan := makeLatestEntriesScan(g.loop.Clock.Now(), 2)
+	g.commitEntries(10, 5000)
+	g.loop.Clock.Observe(g.loop.Clock.Now().Add(time.Second))
+	g.requireRenewedRows(g.sendRequest(scan), makeEntryKey(5009), makeEntryKey(5008))
+}
+
+func TestFreshScanThatWaitedReadsAboveTheAwaitedCommit(t *testing.T) {
+	g := startGroup(t)
+	g.commitEntries(0, 10)
+	writer := g.makePrepare(makePut(makeEntryKey(10), "1"))
+	commitTimestamp := g.replicatePrepare(writer).Add(time.Second)
+	call := g.sendRequest(makeLatestEntriesScan(g.loop.Clock.Now(), 2))
+	g.requirePending(call)
+	g.reportCommit(writer, commitTimestamp)
+	g.requireRenewedRows(call, makeEntryKey(10), makeEntryKey(9))
+}
+
+func TestFreshScanContinuesPastARowThatTheAwaitedCommitDeleted(t *testing.T) {
+	g := startGroup(t)
+	g.commitEntries(0, 10)
+	writer := g.makePrepare(kv.Write{Key: []byte(makeEntryKey(9)), Effect: kv.EffectDelete})
+	commitTimestamp := g.replicatePrepare(writer).Add(time.Second)
+	call := g.sendRequest(makeLatestEntriesScan(g.loop.Clock.Now(), 2))
+	g.reportCommit(writer, commitTimestamp)
+	requireEqual(t, "resume_key", string(g.requireRenewedRows(call, makeEntryKey(8), makeEntryKey(7)).ResumeKey), "")
+}
+
+func TestScanThatPassesAFewHundredLocksStaysInTheForeground(t *testing.T) {
+	g := startGroup(t)
+	g.commitEntries(0, 10)
+	scan := makeLatestEntriesScan(g.loop.Clock.Now(), 2)
+	scan.IsFresh = false
+	for index := range 400 {
+		writer := g.makePrepare(makePut(makeEntryKey(10+index), "1"))
+		g.reportCommit(writer, g.replicatePrepare(writer))
+	}
+	call := g.sendRequest(scan)
+	g.requirePending(call)
+	g.loop.Bulk.ObserveBacklog(g.loop.Now)
+	g.loop.Bulk.Charge(bulkshare.Background, g.loop.Now, time.Second)
+	for g.loop.Bulk.CountTasks(bulkshare.Foreground) > 0 {
+		g.runBulkTasks()
+	}
+	requireEqual(t, "row_count", len(requireResponse[*wire.ScanResult](g, call).Rows), 2)
+}
+
+func TestCopyOfAPausedValidationIsNotReportedAsALockWait(t *testing.T) {
+	g := startGroup(t)
+	g.commitEntries(0, 1000)
+	from := g.loop.Clock.Now()
+	validate := &wire.Validate{Reader: &g.makePrepare(makePut("record", "1")).Transaction, Spans: []kv.Span{{}}, From: from, To: g.loop.Clock.Now()}
+	call := g.sendRequest(validate)
+	g.lastCallID--
+	g.sendRequest(validate)
+	g.requirePending(call)
+	notices := g.responses[call]
+	requireEqual(t, "has_ended", notices[len(notices)-1].(*wire.Waiting).HasEnded, true)
+}
