@@ -11,10 +11,9 @@ const (
 	// The limit changes at most once per minConflictInterval, or per conflictIntervalRoundCount rounds of consensus.
 	minConflictInterval        = 25 * time.Millisecond
 	conflictIntervalRoundCount = 4
-	// The limit falls if a sample has conflicts on minConflictKeyCount keys, and fewer than commitsPerConflictKey commits
-	// for each. A key counts once, because the lock queue of a hot key limits itself.
-	minConflictKeyCount   = 8
-	commitsPerConflictKey = 4
+	// The limit falls if a sample has conflicts on minConflictKeyCount keys, and on more keys than it has commits.
+	// A key counts once, because the lock queue of a hot key limits itself.
+	minConflictKeyCount = 8
 	// maxSampleIntervalCount ends a sample with too few outcomes for a decision.
 	maxSampleIntervalCount = 20
 	minOpenCount           = 2
@@ -83,7 +82,7 @@ func (l *conflictLimit) adjustIfDue(now, roundTime time.Duration) {
 	if l.hasContendedKeys() && now-l.generationStart >= keyGenerationTime {
 		l.startGeneration(now)
 	}
-	hasFewCommits := l.commitCount < commitsPerConflictKey*l.conflictKeyCount
+	hasFewCommits := l.commitCount < l.conflictKeyCount
 	isThrashing := hasFewCommits && l.conflictKeyCount >= minConflictKeyCount
 	switch {
 	case isThrashing:
@@ -93,7 +92,7 @@ func (l *conflictLimit) adjustIfDue(now, roundTime time.Duration) {
 	case l.maxOpenCount > 0 && !hasFewCommits:
 		l.maxOpenCount += l.maxOpenCount/16 + 1
 	}
-	if isThrashing || l.commitCount >= commitsPerConflictKey*minConflictKeyCount || now-l.sampleStart >= maxSampleIntervalCount*interval {
+	if isThrashing || l.commitCount >= minConflictKeyCount || now-l.sampleStart >= maxSampleIntervalCount*interval {
 		l.sampleNumber++
 		l.sampleStart, l.conflictKeyCount, l.commitCount = now, 0, 0
 	}

@@ -1,0 +1,72 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+func (s *script) submitScans(count int, request *parakvv1.ScanRequest) (scans []call) {
+	for range count {
+		scans = append(scans, s.submitScan(request))
+	}
+	return scans
+}
+
+func TestExcessScansOfOneGroupAreRefusedAndDelayNoOtherRequest(t *testing.T) {
+	const scanCount = 1000
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	held := s.holdMessages(messages{class: matchKinds(wire.KindScan), key: carol})
+	scans := s.submitScans(scanCount, &parakvv1.ScanRequest{Span: makePrefixSpan(carol), Limit: 1, IsLimitFinal: true})
+	s.runFor(quietPeriod)
+	requireBelow(s, "sent_count", held.countMessages(), scanCount/8)
+	s.submitScan(&parakvv1.ScanRequest{Span: fromBob, Limit: 1, IsLimitFinal: true}).requireLatency(0, 20*time.Millisecond)
+	s.submitBatch(s.observer, makeTransfer(10)...).requireLatency(0, 20*time.Millisecond)
+	scans[scanCount-1].requireOverload("more scans for group")
+	held.releaseMessages()
+	scans[0].awaitSuccess()
+}
+
+func TestSlowScansDoNotKeepTheSlotsOfTheirGroup(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	held := s.holdMessages(messages{class: func(body wire.Message) bool {
+		scan, isScan := body.(*wire.Scan)
+		return isScan && scan.Reverse
+	}})
+	var slowScans []call
+	for s.countEvents("scan_queued") == 0 {
+		slowScans = append(slowScans, s.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol), Reverse: true}))
+		s.runFor(200 * time.Microsecond)
+	}
+	s.runFor(quietPeriod)
+	for _, scan := range s.submitScans(500, &parakvv1.ScanRequest{Span: makePrefixSpan(carol)}) {
+		scan.requireLatency(0, 2*quietPeriod)
+	}
+	held.releaseMessages()
+	slowScans[0].awaitSuccess()
+}
+
+// With the longer page, the rest needs the bulk lane and a reservation.
+func TestBacklogOfScansAboveASmallResultReadsNoRowTwice(t *testing.T) {
+	for name, rowCount := range map[string]int{"two small results": 12, "four small results": 30} {
+		t.Run(name, func(t *testing.T) {
+			const scanCount = 1500
+			s := startScriptWith(t, simulation.Config{ShardCount: 1, PieceBytes: 16 << 10})
+			s.commitBatch(makePuts(carol, rowCount, largestValue[:90])...)
+			s.waitUntilConverged()
+			results := s.recordMessages(messages{class: matchKinds(wire.KindScanResult)})
+			request := &parakvv1.ScanRequest{Span: makePrefixSpan(carol), Limit: uint32(rowCount), IsLimitFinal: true}
+			for _, scan := range s.submitScans(scanCount, request) {
+				requireEqual(s, "row_count", len(scan.awaitPage().Rows), rowCount)
+			}
+			readCount := 0
+			for _, envelope := range results.envelopes {
+				readCount += len(envelope.Body.(*wire.ScanResult).Rows)
+			}
+			requireEqual(s, "read_count", readCount, scanCount*rowCount)
+		})
+	}
+}
