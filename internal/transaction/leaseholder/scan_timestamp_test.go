@@ -22,8 +22,8 @@ func (g *testGroup) commitEntries(firstIndex, count int) {
 	g.commitWrites(writes...)
 }
 
-func makeLatestEntriesScan(timestamp hlc.Timestamp, rowCount uint32) *wire.Scan {
-	return &wire.Scan{Timestamp: timestamp, Reverse: true, MaxRowCount: rowCount, IsFresh: true, SkipMicroseconds: 10_000_000}
+func makeLatestEntriesScan(timestamp hlc.Timestamp) *wire.Scan {
+	return &wire.Scan{Timestamp: timestamp, Reverse: true, MaxRowCount: 2, IsFresh: true, SkipMicroseconds: 10_000_000}
 }
 
 func (g *testGroup) requireRenewedRows(call wire.CallID, expectedKeys ...string) *wire.ScanResult {
@@ -42,7 +42,7 @@ func (g *testGroup) requireRenewedRows(call wire.CallID, expectedKeys ...string)
 func TestDelayedFreshScanPassesNoNewerRows(t *testing.T) {
 	g := startGroup(t)
 	g.commitEntries(0, 10)
-	scan := makeLatestEntriesScan(g.loop.Clock.Now(), 2)
+	scan := makeLatestEntriesScan(g.loop.Clock.Now())
 	g.commitEntries(10, 5000)
 	g.loop.Clock.Observe(g.loop.Clock.Now().Add(time.Second))
 	g.requireRenewedRows(g.sendRequest(scan), makeEntryKey(5009), makeEntryKey(5008))
@@ -53,7 +53,7 @@ func TestFreshScanThatWaitedReadsAboveTheAwaitedCommit(t *testing.T) {
 	g.commitEntries(0, 10)
 	writer := g.makePrepare(makePut(makeEntryKey(10), "1"))
 	commitTimestamp := g.replicatePrepare(writer).Add(time.Second)
-	call := g.sendRequest(makeLatestEntriesScan(g.loop.Clock.Now(), 2))
+	call := g.sendRequest(makeLatestEntriesScan(g.loop.Clock.Now()))
 	g.requirePending(call)
 	g.reportCommit(writer, commitTimestamp)
 	g.requireRenewedRows(call, makeEntryKey(10), makeEntryKey(9))
@@ -64,7 +64,7 @@ func TestFreshScanContinuesPastARowThatTheAwaitedCommitDeleted(t *testing.T) {
 	g.commitEntries(0, 10)
 	writer := g.makePrepare(kv.Write{Key: []byte(makeEntryKey(9)), Effect: kv.EffectDelete})
 	commitTimestamp := g.replicatePrepare(writer).Add(time.Second)
-	call := g.sendRequest(makeLatestEntriesScan(g.loop.Clock.Now(), 2))
+	call := g.sendRequest(makeLatestEntriesScan(g.loop.Clock.Now()))
 	g.reportCommit(writer, commitTimestamp)
 	requireEqual(t, "resume_key", string(g.requireRenewedRows(call, makeEntryKey(8), makeEntryKey(7)).ResumeKey), "")
 }
@@ -72,7 +72,7 @@ func TestFreshScanContinuesPastARowThatTheAwaitedCommitDeleted(t *testing.T) {
 func TestScanThatPassesAFewHundredLocksStaysInTheForeground(t *testing.T) {
 	g := startGroup(t)
 	g.commitEntries(0, 10)
-	scan := makeLatestEntriesScan(g.loop.Clock.Now(), 2)
+	scan := makeLatestEntriesScan(g.loop.Clock.Now())
 	scan.IsFresh = false
 	for index := range 400 {
 		writer := g.makePrepare(makePut(makeEntryKey(10+index), "1"))
