@@ -11,6 +11,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 
 - [Debits of an account near zero took many rounds](transactions/accounts-near-zero.md)
 - [Ambiguity at the deadline](transactions/ambiguity-at-the-deadline.md)
+- [Backlogs that outlast their cause](transactions/backlogs-that-outlast-their-cause.md)
 - [The batched commit path](transactions/batched-commit-path.md)
 - [Commit protocol](transactions/commit-protocol.md)
 - [The winner of two concurrent duplicates](transactions/concurrent-duplicates.md)

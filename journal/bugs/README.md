@@ -91,6 +91,14 @@ The [design decisions](../README.md) have their own index.
 - [The waiting Prepares of one transaction took quadratic time](transactions/waiting-prepares-take-quadratic-time.md)
 - [A write landed past its deadline on a lagging clock](transactions/write-lands-past-deadline-on-lagging-clock.md)
 - [A wide scan was slow without a fault](transactions/wide-scan-is-slow-without-a-fault.md)
+- [Batches of puts stayed collapsed after a pause](transactions/batches-stay-collapsed-after-a-pause.md)
+- [Transfers beside locking transactions stayed collapsed after a pause](transactions/transfers-beside-locking-transactions-stay-collapsed.md)
+- [Scans of 700 rows kept failing after a pause](transactions/scans-stay-collapsed-after-a-pause.md)
+- [Scans of 20 rows on a busy account took seconds](transactions/small-scans-of-a-busy-account-take-seconds.md)
+- [Scans of 20 rows timed out long after a failover](transactions/small-scans-time-out-after-a-failover.md)
+- [Idle transactions that filled a lock budget escaped the blocking limit](transactions/idle-transactions-fill-a-lock-budget.md)
+- [The validation of a large scan suspended the blocking limit](transactions/validation-suspends-the-blocking-limit.md)
+- [One slow result delayed a page of a scan](transactions/one-slow-result-delays-a-page.md)
 
 ## Replication
 

@@ -138,5 +138,4 @@ In seed 60003166 of 8a1f6799, two commits are ambiguous while two zones have bee
 other two stopped, and the third was cut off after the restart. That is the known issue "Two running replicas can wait for the third". The checker was left as it is,
 because excusing that wait could hide a longer one.
 
-In seed 60015685 of 6e7ae247, a page of a scan takes 1.148 s without a fault. The likely cause, which is not confirmed, is one range's result that is read at one key per piece
-and at the background share. A page can end early only between results.
+In seed 60015685 of 6e7ae247, a page of a scan takes 1.148 s without a fault. That is [fixed](../bugs/transactions/one-slow-result-delays-a-page.md).

@@ -21,6 +21,9 @@ const DefaultPieceKeyCount = 256
 // minMergedKeyCount keys cost about as much as opening the store for a further piece.
 const minMergedKeyCount = 64
 
+// A result with dense rows ends after the longer of minDenseResultTime and wire.Scan.SkipMicroseconds, so that its caller can end the page in time.
+const minDenseResultTime = 100 * time.Millisecond
+
 // pieceProgress is the state of a request between its pieces.
 type pieceProgress struct {
 	remainingSpans []kv.Span
@@ -70,9 +73,12 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		result.NewerTimestamp = r.evaluatedAt
 	}
 	pieceKeyCount := l.makePiece().RemainingKeyCount
-	isSparse := 2*(len(result.Rows)-initialRowCount) < pieceKeyCount
-	if isSparse && !result.Truncated && !isFinished && l.Context.Now-r.arrivedAt >= time.Duration(scan.SkipMicroseconds)*time.Microsecond {
+	switch elapsed := l.Context.Now - r.arrivedAt; {
+	case result.Truncated || isFinished || elapsed < time.Duration(scan.SkipMicroseconds)*time.Microsecond:
+	case 2*(len(result.Rows)-initialRowCount) < pieceKeyCount:
 		result.ResumeKey = piece.LastKey
+	default:
+		result.Truncated = elapsed >= minDenseResultTime
 	}
 	if result.Truncated || isFinished || result.ResumeKey != nil {
 		l.finishScanPass(r, scan, result, maxBytes)

@@ -100,3 +100,18 @@ func TestCopyOfAPausedValidationIsNotReportedAsALockWait(t *testing.T) {
 	notices := g.responses[call]
 	requireEqual(t, "has_ended", notices[len(notices)-1].(*wire.Waiting).HasEnded, true)
 }
+
+func TestSlowScanOfDenseRowsReturnsThoseThatItHas(t *testing.T) {
+	const rowCount = 2000
+	g := startGroup(t)
+	g.commitEntries(0, rowCount)
+	call := g.sendRequest(&wire.Scan{Timestamp: g.loop.Clock.Now(), MaxRowCount: rowCount, SkipMicroseconds: 500_000})
+	for len(g.listResults(call)) == 0 {
+		g.loop.Now += time.Second
+		g.runBulkTasks()
+	}
+	result := requireResponse[*wire.ScanResult](g, call)
+	if !result.Truncated || len(result.Rows) == 0 || len(result.Rows) > rowCount/2 {
+		t.Fatalf("truncated=%t with row_count=%d, expected the rows of the first pieces", result.Truncated, len(result.Rows))
+	}
+}

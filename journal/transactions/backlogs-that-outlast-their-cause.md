@@ -1,0 +1,58 @@
+# Backlogs that outlast their cause
+
+At 17f167f2, one pause of 1 to 3 s could collapse a cluster until its load ended. In each case a backlog made a request cost more, so the capacity fell below a load that had been easy.
+Runs with processes had three nodes and their clients on 6 cores of a shared 32-core AMD EPYC virtual machine. Its load average was 20 to 85, so their figures vary by a factor of two.
+
+## Transactions that wait while they hold locks
+
+A waiting transaction leaves the admission window, so that a hot key delays no other. So nothing limited the transactions that hold locks and wait.
+
+| Option | Result |
+|---|---|
+| Stop admission while many started transactions wait, or hold many locks | Not built. The waiters of one hot key reach any such threshold, and unrelated requests would then get that key's rate |
+| Hold back a transaction that shares a key with a waiting one of its loop | Not built. A loop sees only its share. For 10 keys of 5,000, it would admit over 100 waiters, and about 75 in the whole cluster already thrash |
+| Abort every waiting transaction that blocks another | Not built. The retries would start at once again |
+| Extend the old limit on open interactive transactions to batches | Not built. It refused requests for any key, exempted retries, and unrelated commits diluted its signal |
+| **Limit only the transactions on keys with a recent conflict, by their own ratio of conflicts to commits** | Chosen |
+
+A conflict marks the hash of its key for 10 to 20 s. A transaction with a marked key counts against the limit, and waits before that step if the limit is reached. Retries wait too, ahead of first
+attempts. Otherwise the transactions that started before the limit would leave only at the collapsed rate of commits. A key counts once per sample, so a hot key cannot lower the limit.
+A transaction that escapes because none of its keys is marked causes conflicts, which mark more keys.
+
+The threshold came from the simulation: commits per second, and aborts in parentheses, with 1,000 keys and syncs of 10 ms.
+
+| The limit falls below | 400 batches/s of 10 puts | 600 optimistic transactions/s on 6 keys | 800 transfers/s and 200 locking transactions/s |
+|---|---|---|---|
+| 17f167f2 | 177 (1,595) | 601 (598) | 744 (1,374) |
+| **1 commit per conflicting key** | 233 (160) | 597 (532) | 929 (436) |
+| 2 | 237 (112) | 517 (223) | 908 (179) |
+| 4, the first guess | 241 (78) | 443 (117) | 853 (86) |
+| 8 | 218 (55) | 406 (67) | 848 (74) |
+
+**Cost.** After any conflict, a loop hashes the keys of its transactions for up to 20 s. While the limit holds, all marked keys share one queue, and so does every scan in a transaction.
+
+## Scans
+
+These steps were measured in turn, with the finders' scripts. *Statements* is scans of 700 rows at 80% of their peak, and a pause of 3 s.
+
+| Step | Result |
+|---|---|
+| The leaseholder renews a small fresh scan's timestamp, counts keys instead of pieces, and drops queued copies | The median on a busy account falls from 5.5 s to 26 to 87 ms. Statements stay collapsed |
+| Each group has 32 slots at a coordinator, which expire after 200 ms. Reservations follow a page's expected size | Transfers no longer fail beside small scans. Nearly all statements fail: once the latency passes 200 ms, the expiry admits more than the cluster serves |
+| The groups share a loop's slots. A scan loses its slot only if a later one was much faster | Statements keep a median of 2.5 s, or fail. Counters showed that up to half of the pages ended early, because their wait had used 60% of their timeout, and were read again |
+| That wait does not count, and a nearly complete page does not end early | Still collapsed on contended cores. One probe per group and 100 ms was 700 scans/s, and the last rows of each page yielded to commits while its first 32 KiB did not |
+| Probes back off, and a rest within a small result stays in the foreground | No statement fails, and the median is 25 ms from 5 s after the pause |
+
+The wrong guess was twice the same: a rule that frees a slot after a fixed time is a minimum rate of admission, and that exceeds the capacity when it matters.
+
+**Not built.** A leaseholder could drop expired scans, but a scan carries no deadline, and the slots already bound its queue. Serving the newest scans first would restore the median
+sooner, but starves the clients of a closed loop.
+
+**Compatibility.** A result that was read at its `NewerTimestamp` says so with `OmittedRowBytes` of 1, which no row has. An earlier coordinator ignores that and reads the keys again, so no version gates it.
+
+**Cost.** A limited page of up to 64 KiB, instead of 32 KiB, no longer yields to commits. A loop has about 80 scans in flight to one group, and more with longer rounds.
+
+## The check for the class
+
+`TestLoadRecoversAfterAFault` runs four loads with a pause, a zone's kill, slow disks and a threefold burst. All 16 cases pass, the slowest after 9.3 s. At 17f167f2, three cases of puts fail.
+The simulation counts no CPU time, so it shows no collapse of scans or of transfers beside locking transactions. Their tests count rows, calls and aborts instead.
