@@ -2,6 +2,7 @@ package node
 
 import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/node/control"
 	"github.com/lemonfield-pay/parakv/internal/node/expiry"
@@ -20,6 +21,25 @@ func (n *Node) ReplaceExpiryRule(rule directory.ExpiryRule, precondition Precond
 		}
 		return next, convertSupersession(next.RecordExpiryCommand(current, precondition.ObservedVersion, n.clock.Now()))
 	}, func(current, _ *directory.Directory) bool { return current.GetExpiryAge(rule.Prefix) == rule.Age }, done)
+}
+
+// OpenDeletionSnapshot is coordinator.Coordinator.OpenSnapshotWithoutWounds for the keys with prefix. Any goroutine may call it.
+func (n *Node) OpenDeletionSnapshot(prefix []byte, done func(*parakvv1.Response)) {
+	fail := func(failure *parakvv1.Error) {
+		done(&parakvv1.Response{Body: &parakvv1.Response_Error{Error: failure}})
+	}
+	if !n.IsReady() {
+		fail(n.newNotReadyError())
+		return
+	}
+	s := n.shards[0]
+	s.post(func() {
+		if restoreID := s.context.Directory.Maintenance.RestoreID; restoreID != 0 {
+			fail(newRestoreError(restoreID, 0))
+		} else {
+			s.coordinator.OpenSnapshotWithoutWounds(kv.MakePrefixSpan(prefix), s.context.Now+parakvv1.DefaultRequestTimeout, done)
+		}
+	})
 }
 
 // StartSpanDeletion is expiry.Deleter.StartSpanDeletion.

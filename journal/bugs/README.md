@@ -401,6 +401,8 @@ The [design decisions](../README.md) have their own index.
 - [At a signal, `changes` truncated a line and printed no resolved timestamp](operations/changes-truncates-a-line-at-a-signal.md)
 - [`transaction cancel` aborted a transaction although the node had refused the action](operations/cancel-ignores-a-refusal.md)
 - [A delayed `expiry set` deleted rows after `expiry remove` had found no rule](operations/delayed-expiry-set-takes-effect.md)
+- [`delete-span` and `CountRows` aborted a commit that waited for a lock](operations/deletion-aborts-a-waiting-commit.md)
+- [`CountRows` counted a rewritten row, and `delete-span` reported too few rows](operations/deletion-counts-are-wrong.md)
 - [The `grpcurl` example failed, and `init` lacked two documented settings](operations/documented-commands-that-fail.md)
 - [A closed pipe killed a write command](operations/closed-pipe-kills-a-write-command.md)
 - [A command that changed nothing did not supersede a delayed one](operations/command-without-effect-supersedes-nothing.md)
@@ -413,6 +415,7 @@ The [design decisions](../README.md) have their own index.
 - [A degraded group without ranges counted as healthy](operations/degraded-group-without-ranges-is-healthy.md)
 - [An emptied node at another address is taken for an added one](operations/emptied-node-at-another-address-is-ready-without-rebuild.md)
 - [An emptied node reported readiness before its replicas were rebuilt](operations/emptied-node-is-ready-before-rebuild.md)
+- [Expiry fell behind time-ordered keys on idle cores](operations/expiry-falls-behind-ascending-keys.md)
 - [The feed had a gap after it was turned off and on again](operations/feed-gap-after-off-and-on.md)
 - [`init` stayed undecided after the initiator lost its disk](operations/init-stays-undecided-after-disk-loss.md)
 - [`inspect` failed where a load balancer was the only route](operations/inspect-fails-behind-a-load-balancer.md)
@@ -430,6 +433,7 @@ The [design decisions](../README.md) have their own index.
 - [Placement commands trusted an isolated endpoint](operations/placement-commands-trust-isolated-endpoint.md)
 - [A quarantine at a start raised no alert](operations/quarantine-of-corrupt-log-raises-no-alert.md)
 - [A rolling upgrade refused large gets](operations/rolling-upgrade-refuses-large-gets.md)
+- [A stream of short reading transactions starved expiry and `delete-span`](operations/short-readers-starve-deletions.md)
 - [A signal after the commit killed the command](operations/signal-after-commit-kills-the-command.md)
 - [Status advised `init` for nodes of an existing cluster](operations/status-advises-init-for-existing-cluster.md)
 - [`status` failed where a load balancer was the only route](operations/status-fails-behind-a-load-balancer.md)

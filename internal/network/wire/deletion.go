@@ -12,7 +12,7 @@ func init() {
 }
 
 // DeleteRows asks a group to delete, in one transaction, the first page of the rows in Spans whose commit
-// timestamp is below Before. It never waits for a lock, and aborts no transaction.
+// timestamp is below Before. It waits only briefly for a lock, and aborts no transaction.
 type DeleteRows struct {
 	// Spans must all belong to the group.
 	Spans  kv.SpanSet

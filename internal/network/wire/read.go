@@ -216,6 +216,10 @@ func (*ValidateResult) GetKind() Kind { return KindValidateResult }
 
 func (m *ValidateResult) Code(c *codec.Codec) { c.Bytes(&m.ChangedKey) }
 
+// BoundWithoutWounds is a ReadClock.Bound that acts as zero and is never replaced. That request aborts no
+// stalled commit, except at a leaseholder of v0.1.1 or earlier.
+const BoundWithoutWounds = hlc.MaxTimestamp
+
 // ReadClock waits for the outcomes of the write locks that are present in the spans.
 type ReadClock struct {
 	Reader *command.Transaction
@@ -246,7 +250,7 @@ func CopyWithReadBound(request Message, bound hlc.Timestamp) Message {
 	if read, isRead := request.(*Read); isRead && read.Fresh {
 		read = new(*read)
 		read.Bound, request = bound, read
-	} else if clock, isClock := request.(*ReadClock); isClock && !clock.Reserve {
+	} else if clock, isClock := request.(*ReadClock); isClock && !clock.Reserve && clock.Bound != BoundWithoutWounds {
 		clock = new(*clock)
 		clock.Bound, request = bound, clock
 	}

@@ -8,7 +8,6 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
-	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/node/expiry"
@@ -100,7 +99,7 @@ func (s *expiryService) runSpanDeletion(request *parakvv1.RowSelection, isCountO
 	if err != nil {
 		return err
 	}
-	before, err := s.chooseBeforeTimestamp(stream.Context(), request)
+	before, err := b.chooseBeforeTimestamp(stream.Context(), request)
 	if err != nil {
 		return err
 	}
@@ -145,10 +144,12 @@ func (s *expiryService) runSpanDeletion(request *parakvv1.RowSelection, isCountO
 }
 
 // chooseBeforeTimestamp opens a snapshot, whose timestamp is at or above every commit in the span that was acknowledged before the call.
-func (s *expiryService) chooseBeforeTimestamp(ctx context.Context, request *parakvv1.RowSelection) (hlc.Timestamp, error) {
-	span, reads := kv.MakePrefixSpan(request.Prefix), keyValueService{frontend: s.frontend}
-	snapshot, err := reads.OpenSnapshot(ctx, &parakvv1.OpenSnapshotRequest{Spans: []*parakvv1.Span{{Start: span.Start, End: span.End}}})
-	before := snapshot.GetReadTimestamp() + 1
+func (b *Backend) chooseBeforeTimestamp(ctx context.Context, request *parakvv1.RowSelection) (hlc.Timestamp, error) {
+	response, err := WaitForCallback(ctx, b, func(done func(*parakvv1.Response)) { b.node.OpenDeletionSnapshot(request.Prefix, done) })
+	if failure := response.GetError(); failure != nil {
+		return 0, ConvertError(failure)
+	}
+	before := response.GetOpenSnapshot().GetReadTimestamp() + 1
 	if request.BeforeTimestamp != 0 {
 		before = min(before, request.BeforeTimestamp)
 	}

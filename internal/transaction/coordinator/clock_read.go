@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"cmp"
+	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -15,6 +17,19 @@ type clockRead struct {
 	timestamp    hlc.Timestamp
 	pendingCount int
 	done         func(hlc.Timestamp)
+}
+
+// OpenSnapshotWithoutWounds responds as to an OpenSnapshot of span, but aborts no commit that it waits for.
+func (c *Coordinator) OpenSnapshotWithoutWounds(span kv.Span, deadline time.Duration, respond Respond) {
+	r := c.newStandaloneReader(deadline, respond)
+	r.clockBound = wire.BoundWithoutWounds
+	r.openSnapshot([]kv.Span{span}, respond)
+}
+
+func (r *reader) openSnapshot(spans []kv.Span, respond Respond) {
+	r.readClocks(spans, func(timestamp hlc.Timestamp) {
+		respond(&parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: uint64(timestamp)}}})
+	})
 }
 
 // readClocks returns a timestamp at which the spans include every transaction
@@ -33,7 +48,7 @@ func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 			startCall(r, share.group, request, c.handleResult)
 		}
 	default:
-		c.sendShares(shares, 0)
+		c.sendShares(shares, r.clockBound)
 	}
 }
 

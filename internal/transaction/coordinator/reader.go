@@ -23,6 +23,8 @@ type reader struct {
 	deadline    time.Duration
 	// passesOpenWriters is as in wire.Read.
 	passesOpenWriters bool
+	// clockBound is the first wire.ReadClock.Bound.
+	clockBound hlc.Timestamp
 	// isHistorical is set if the client chose the timestamp.
 	isHistorical bool
 	onFailure    func(*parakvv1.Error)

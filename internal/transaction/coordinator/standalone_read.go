@@ -175,9 +175,7 @@ func (c *Coordinator) serveOpenSnapshot(request *parakvv1.OpenSnapshotRequest, d
 		respond.fail(failure)
 		return
 	}
-	c.newStandaloneReader(deadline, caller).readClocks(kv.MergeSpans(spans), func(timestamp hlc.Timestamp) {
-		respond(&parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: uint64(timestamp)}}})
-	})
+	c.newStandaloneReader(deadline, caller).openSnapshot(kv.MergeSpans(spans), respond)
 }
 
 func (r *reader) isHistoryExpired(timestamp, now hlc.Timestamp) bool {

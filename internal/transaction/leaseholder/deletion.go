@@ -2,8 +2,10 @@ package leaseholder
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -13,22 +15,41 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
-// A wire.DeleteRows takes two turns of the loop. The first starts a search of the store in the background. The
-// second drops the rows that were rewritten meanwhile or are locked, and deletes the others in an ordinary
-// one-entry Prepare. Its exclusive locks order it with every other transaction on those keys.
+// A wire.DeleteRows first starts a search of the store in the background. Back on the loop, it drops the
+// rows that were rewritten meanwhile, and counts the others or deletes them (deletion_prepare.go).
 
 const (
 	// deletedRowsPerPieceKey sizes a batch of deletions, and visitedKeysPerPieceKey a search, relative to PieceKeyCount.
-	// Beside commits, a batch shrinks to one piece.
+	// Beside commits, a batch shrinks to one piece, unless expiry is overdue.
 	deletedRowsPerPieceKey = 4
 	visitedKeysPerPieceKey = 64
-	// deletionTimeout is the time from a batch's evaluation to its deadline.
-	deletionTimeout = time.Second
-	// pageSampleCount is the number of sample keys in the result of a count.
-	pageSampleCount = 4
+	// Expiry is overdue once it finds a row that expired over 1/overdueAgeDivisor of the rule's age ago. Its passes are closer than that.
+	overdueAgeDivisor = 8
 )
 
+// deletion is a wire.DeleteRows from the start of its search until its response.
+type deletion struct {
+	request    *wire.DeleteRows
+	caller     eventloop.Caller
+	generation kv.HandoverID
+	page       *mvcc.OldRowPage
+	// transaction and result belong to its Prepare.
+	transaction command.Transaction
+	result      *wire.DeleteRowsResult
+}
+
+// deletionState is what a Leaseholder keeps between the pages of deletions.
+type deletionState struct {
+	// deletingCallers each have a deletion. A repetition of it would find the rows gone, and report too few.
+	deletingCallers []eventloop.Caller
+	// overdueExpiryAt is when the latest overdue row was found, or zero.
+	overdueExpiryAt time.Duration
+}
+
 func (l *Leaseholder) handleDeleteRows(request *wire.DeleteRows, caller eventloop.Caller) {
+	if slices.Contains(l.deletingCallers, caller) {
+		return
+	}
 	l.Context.Clock.Observe(request.Before)
 	refusal := l.checkDeletion(request)
 	if refusal == nil && request.Cause != kv.DeletedByExpiry {
@@ -38,24 +59,67 @@ func (l *Leaseholder) handleDeleteRows(request *wire.DeleteRows, caller eventloo
 		l.Context.Respond(caller, refusal)
 		return
 	}
-	reader, query, generation := l.state.NewOldRowReader(), l.makeOldRowQuery(request), l.state.GetOwnership().GetGeneration()
-	var page *mvcc.OldRowPage
+	d := &deletion{request: request, caller: caller, generation: l.state.GetOwnership().GetGeneration()}
+	l.deletingCallers = append(l.deletingCallers, caller)
+	reader, query := l.state.NewOldRowReader(), l.makeOldRowQuery(request)
 	var err error
-	l.runMaintenance(func() { page, err = reader.ReadPage(query) }, func() {
+	l.runMaintenance(func() { d.page, err = reader.ReadPage(query) }, func() {
 		if err != nil {
 			panic(err) // As in a Session, a *mvcc.StorageError stops the loop.
 		}
-		switch refusal := l.checkDeletion(request); {
-		case refusal != nil:
-			l.Context.Respond(caller, refusal)
-		case request.Cause == 0:
-			l.Context.Respond(caller, countPage(page))
-		case generation != l.state.GetOwnership().GetGeneration() || !l.state.DropRewrittenRows(page):
-			l.postponeDeletion(caller)
-		default:
-			l.deletePage(request.Cause, page, caller)
-		}
+		l.handlePage(d)
 	})
+}
+
+func (l *Leaseholder) handlePage(d *deletion) {
+	switch refusal := l.checkPage(d); {
+	case refusal != nil:
+		l.endDeletion(d, refusal)
+	case d.request.Cause == 0:
+		l.endDeletion(d, l.countPage(d.page))
+	case len(d.page.Rows) == 0:
+		l.endDeletion(d, &wire.DeleteRowsResult{ResumeKey: d.page.ResumeKey, DeletedKeyCount: uint32(d.page.DeletedKeyCount)})
+	default:
+		age := l.Context.Clock.Peek().Sub(d.request.Before)
+		if d.request.Cause == kv.DeletedByExpiry && d.request.Before.Sub(d.page.Rows[0].Timestamp) > age/overdueAgeDivisor {
+			l.overdueExpiryAt = l.Context.Now
+		}
+		l.startDeletionPrepare(d)
+	}
+}
+
+// checkPage is checkDeletion after the search. If it returns nil, the rows of d.page are the newest stored versions of their keys.
+func (l *Leaseholder) checkPage(d *deletion) wire.Message {
+	refusal := l.checkDeletion(d.request)
+	if refusal == nil && (d.generation != l.state.GetOwnership().GetGeneration() || !l.state.DropRewrittenRows(d.page)) {
+		return l.postponeDeletion()
+	}
+	return refusal
+}
+
+// hasUnstoredCommit reports whether a lock that is known to be committed has a newer version of row.
+func (l *Leaseholder) hasUnstoredCommit(row mvcc.OldRow) bool {
+	return l.applyCommits(row.Key, hlc.MaxTimestamp, kv.Version{Timestamp: row.Timestamp, Exists: true}).Timestamp != row.Timestamp
+}
+
+func (l *Leaseholder) endDeletion(d *deletion, response wire.Message) {
+	l.forgetDeletion(d)
+	l.Context.Respond(d.caller, response)
+}
+
+// endDeletionAfterApply requires that the Prepare of d is accepted.
+func (l *Leaseholder) endDeletionAfterApply(d *deletion) {
+	l.respondAfterApply(response{caller: d.caller, message: d.result})
+	target := l.next
+	if l.entry.IsEmpty() {
+		target = l.proposed[len(l.proposed)-1]
+	}
+	target.onApplied = append(target.onApplied, func(time.Duration) { l.forgetDeletion(d) })
+	l.replica.ScheduleFlush()
+}
+
+func (l *Leaseholder) forgetDeletion(d *deletion) {
+	l.deletingCallers = slices.DeleteFunc(l.deletingCallers, func(caller eventloop.Caller) bool { return caller == d.caller })
 }
 
 // checkDeletion returns the response that ends the request, or nil if the group may serve it now.
@@ -97,65 +161,23 @@ func (l *Leaseholder) makeOldRowQuery(request *wire.DeleteRows) *mvcc.OldRowQuer
 	}
 	if request.Cause == 0 {
 		query.MaxRowCount = query.MaxVisitedCount
+	} else if request.Cause == kv.DeletedByExpiry && l.overdueExpiryAt != 0 && l.Context.Now-l.overdueExpiryAt < deletionTimeout {
+		query.MaxRowCount = deletedRowsPerPieceKey * pieceKeyCount
 	}
 	return query
 }
 
-func countPage(page *mvcc.OldRowPage) *wire.DeleteRowsResult {
-	result := &wire.DeleteRowsResult{ResumeKey: page.ResumeKey, RowCount: uint32(len(page.Rows))}
-	sampleCount := min(pageSampleCount, len(page.Rows))
+func (l *Leaseholder) countPage(page *mvcc.OldRowPage) *wire.DeleteRowsResult {
+	rows := slices.DeleteFunc(page.Rows, l.hasUnstoredCommit)
+	result := &wire.DeleteRowsResult{ResumeKey: page.ResumeKey, RowCount: uint32(len(rows))}
+	sampleCount := min(parakvv1.MaxSampleKeyCount, len(rows))
 	for index := range sampleCount {
-		result.SampleKeys = append(result.SampleKeys, page.Rows[index*(len(page.Rows)-1)/max(sampleCount-1, 1)].Key)
+		result.SampleKeys = append(result.SampleKeys, rows[index*(len(rows)-1)/max(sampleCount-1, 1)].Key)
 	}
 	return result
 }
 
-func (l *Leaseholder) postponeDeletion(caller eventloop.Caller) {
+func (l *Leaseholder) postponeDeletion() wire.Message {
 	l.Context.Metrics.Count(metrics.DeletionPostponed)
-	l.Context.Respond(caller, &wire.DeleteRowsResult{IsPostponed: true})
-}
-
-// deletePage requires that the rows of page are the newest versions of their keys, apart from locks.
-func (l *Leaseholder) deletePage(cause kv.DeletionCause, page *mvcc.OldRowPage, caller eventloop.Caller) {
-	result := &wire.DeleteRowsResult{ResumeKey: page.ResumeKey, DeletedKeyCount: uint32(page.DeletedKeyCount)}
-	writes := make([]kv.Write, 0, len(page.Rows))
-	for _, row := range page.Rows {
-		if !l.locks.IsKeyInUse(row.Key) {
-			writes = append(writes, kv.Write{Key: row.Key, Effect: kv.EffectDelete, Requires: kv.RequireVersion, ReadVersion: row.Timestamp})
-			continue
-		}
-		l.Context.Metrics.Count(metrics.DeletionSkippedLock)
-		if result.BlockingKey == nil {
-			result.BlockingKey = row.Key
-		}
-		result.LastSkippedKey = row.Key
-	}
-	result.RowCount = uint32(len(writes))
-	switch {
-	case len(writes) == 0:
-		l.Context.Respond(caller, result)
-	case l.proposeDeletions(cause, writes):
-		l.respondAfterApply(response{caller: caller, message: result})
-	default:
-		l.postponeDeletion(caller)
-	}
-	l.replica.ScheduleFlush()
-}
-
-// proposeDeletions reports whether the Prepare was accepted at once. One that the write budget has
-// delayed may still commit, after an evaluation that looks up the version of each key.
-func (l *Leaseholder) proposeDeletions(cause kv.DeletionCause, writes []kv.Write) (isAccepted bool) {
-	// An ID has its coordinator's node ID, without the offset that the clock of a restored cluster adds.
-	deadline := hlc.MakeTimestamp(l.Context.Clock.Now().Add(deletionTimeout).Microseconds(), uint32(l.Context.NodeID))
-	id := kv.TransactionID{Deadline: deadline, Nonce: l.Context.Random.Uint64()}
-	prepare := &wire.Prepare{Prepare: command.Prepare{
-		// With its deadline as the priority, the batch yields to every transaction that has begun.
-		Transaction: command.Transaction{ID: id, Incarnation: l.Context.Incarnation, Priority: id.Deadline, RecordKey: writes[0].Key},
-		Sequence:    1, Writes: writes, OneEntry: true, DeletionCause: cause, Generation: l.state.GetOwnership().GetGeneration(),
-	}}
-	l.checkedPrepare = prepare
-	l.startRequest(prepare, &prepare.Transaction, eventloop.Caller{})
-	l.checkedPrepare = nil
-	p := l.findParticipant(id)
-	return p != nil && len(p.prepares) > 0
+	return &wire.DeleteRowsResult{IsPostponed: true}
 }

@@ -99,8 +99,7 @@ type Leaseholder struct {
 	handoverState
 	writeUsage
 	recordingState
-	// checkedPrepare is set during the first evaluation of a Prepare whose conditions deletePage has checked.
-	checkedPrepare *wire.Prepare
+	deletionState
 	// hasTermEnded is set by Close. The replica may have a lease again, in a later term.
 	hasTermEnded bool
 }

@@ -67,7 +67,8 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		l.finishRequest(r, nil)
 		return
 	}
-	if !l.admitPrepare(r, prepare) {
+	// A deletion needs no budget, because its caller sends one page at a time.
+	if r.deletion == nil && !l.admitPrepare(r, prepare) {
 		return
 	}
 	// A pause drops the claims, so a validation in pieces waits for the keys only before the first and after the last.
@@ -152,7 +153,7 @@ func (l *Leaseholder) checkWrites(r *request, prepare *wire.Prepare, lock *comma
 	for index := range lock.Prepare.Writes {
 		write := &lock.Prepare.Writes[index]
 		committed = append(committed, locktable.Balance{})
-		if write.Requires == 0 || prepare == l.checkedPrepare || l.locks.IsSuperseded(r.Owner, write.Key, lock.Prepare.Sequence) {
+		if write.Requires == 0 || r.deletion != nil || l.locks.IsSuperseded(r.Owner, write.Key, lock.Prepare.Sequence) {
 			continue
 		}
 		if write.IsCommutative() {

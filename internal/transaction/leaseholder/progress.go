@@ -138,7 +138,9 @@ func (l *Leaseholder) woundStalledBlockers(r *request) {
 	case *wire.Validate:
 		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, l.woundIfStalled)
 	case *wire.ReadClock:
-		l.locks.VisitReadBlockers(nil, body.Spans, r.bound, l.woundIfStalled)
+		if body.Bound != wire.BoundWithoutWounds {
+			l.locks.VisitReadBlockers(nil, body.Spans, r.bound, l.woundIfStalled)
+		}
 	}
 }
 

@@ -57,6 +57,8 @@ type request struct {
 	hasLockWaitEnded bool
 	// pieces is nil unless the request has visited too many keys for one turn of the loop.
 	pieces *pieceProgress
+	// deletion is set if the leaseholder has started the request itself, as the Prepare of that deletion.
+	deletion *deletion
 	// scanPass is for a wire.Scan.
 	scanPass scanPass
 }
@@ -81,7 +83,7 @@ func (l *Leaseholder) startRequest(body wire.Message, transaction *command.Trans
 // evaluate completes or blocks the request. now is above every timestamp in the
 // request, and every lock that is taken later is timestamped above now.
 func (l *Leaseholder) evaluate(r *request) {
-	if r.hasResponse {
+	if r.hasResponse || (r.deletion != nil && !l.selectDeletedRows(r)) {
 		return
 	}
 	r.isWaitingForSums = false
@@ -188,7 +190,9 @@ func newRedirect(body wire.Message) *wire.Redirect {
 // finishRequest ends the request. It sends nothing if message is nil.
 func (l *Leaseholder) finishRequest(r *request, message wire.Message) {
 	r.hasResponse = true
-	if message != nil {
+	if r.deletion != nil {
+		l.finishDeletionPrepare(r, message)
+	} else if message != nil {
 		l.Context.Respond(r.caller, message)
 	}
 	if r.isRetained {

@@ -137,7 +137,7 @@ func (l *Leaseholder) woundBlocker(r *request) { l.woundHolder(r, r.GetBlocker()
 // woundHolder applies wound-wait: a transaction that waits for one of lower
 // priority tells that one's coordinator, which aborts it unless it is finishing.
 func (l *Leaseholder) woundHolder(r *request, holder *locktable.Owner, key []byte) {
-	if r.Owner == nil || holder == nil || !r.Owner.Transaction.Precedes(&holder.Transaction) {
+	if r.Owner == nil || r.deletion != nil || holder == nil || !r.Owner.Transaction.Precedes(&holder.Transaction) {
 		return
 	}
 	if p := l.findParticipant(holder.Transaction.ID); !r.PassesOpenWriters {
