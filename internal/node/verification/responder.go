@@ -72,6 +72,7 @@ func (s *responder) serveGroupRequest(r *request, respond func(*response)) {
 				s.loop.PostToHost(r.group, func(host *replica.Host) {
 					result.state, _ = describeRows(host, r)
 					result.isServed = result.isServed && result.state.ID == before.ID && isPermitted(r, &result.state)
+					result.state.Complete = min(result.state.Complete, before.Complete) // A page may lack the rows that were applied while it was read.
 					s.loop.Post(finish)
 				})
 			})
