@@ -338,8 +338,10 @@ type GetRestoreResponse struct {
 	// When the last two changes of the expiry rules were proposed. Zero is unknown.
 	LastRuleChangeTimestamp     uint64 `protobuf:"varint,9,opt,name=last_rule_change_timestamp,json=lastRuleChangeTimestamp,proto3" json:"last_rule_change_timestamp,omitempty"`
 	PreviousRuleChangeTimestamp uint64 `protobuf:"varint,10,opt,name=previous_rule_change_timestamp,json=previousRuleChangeTimestamp,proto3" json:"previous_rule_change_timestamp,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Above every commit that an abandonment of a node may have lost, or zero.
+	AbandonmentTimestamp uint64 `protobuf:"varint,11,opt,name=abandonment_timestamp,json=abandonmentTimestamp,proto3" json:"abandonment_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -438,6 +440,13 @@ func (x *GetRestoreResponse) GetLastRuleChangeTimestamp() uint64 {
 func (x *GetRestoreResponse) GetPreviousRuleChangeTimestamp() uint64 {
 	if x != nil {
 		return x.PreviousRuleChangeTimestamp
+	}
+	return 0
+}
+
+func (x *GetRestoreResponse) GetAbandonmentTimestamp() uint64 {
+	if x != nil {
+		return x.AbandonmentTimestamp
 	}
 	return 0
 }
@@ -888,7 +897,7 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\xed\x03\n" +
+	"\x11GetRestoreRequest\"\xa2\x04\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
@@ -902,7 +911,8 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\frestore_step\x18\b \x01(\v2\x14.parakv.v1.ClockStepR\vrestoreStep\x12;\n" +
 	"\x1alast_rule_change_timestamp\x18\t \x01(\x04R\x17lastRuleChangeTimestamp\x12C\n" +
 	"\x1eprevious_rule_change_timestamp\x18\n" +
-	" \x01(\x04R\x1bpreviousRuleChangeTimestamp\"e\n" +
+	" \x01(\x04R\x1bpreviousRuleChangeTimestamp\x123\n" +
+	"\x15abandonment_timestamp\x18\v \x01(\x04R\x14abandonmentTimestamp\"e\n" +
 	"\tClockStep\x12#\n" +
 	"\rend_timestamp\x18\x01 \x01(\x04R\fendTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x02 \x01(\x04R\x14durationMicroseconds\"\x94\x02\n" +

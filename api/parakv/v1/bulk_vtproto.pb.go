@@ -306,6 +306,11 @@ func (m *GetRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbandonmentTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonmentTimestamp))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.PreviousRuleChangeTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousRuleChangeTimestamp))
 		i--
@@ -845,6 +850,9 @@ func (m *GetRestoreResponse) SizeVT() (n int) {
 	}
 	if m.PreviousRuleChangeTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousRuleChangeTimestamp))
+	}
+	if m.AbandonmentTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonmentTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1736,6 +1744,25 @@ func (m *GetRestoreResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousRuleChangeTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonmentTimestamp", wireType)
+			}
+			m.AbandonmentTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonmentTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3160,6 +3187,25 @@ func (m *GetRestoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousRuleChangeTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonmentTimestamp", wireType)
+			}
+			m.AbandonmentTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonmentTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
