@@ -72,7 +72,11 @@ func (w *configurationWatcher) takeReading(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	endedAt, err := backup.ChooseTimestamp(ctx, w.cluster, 0)
+	// Only a change needs a timestamp from after the reading.
+	endedAt := reading.StartedAt
+	if !w.isUnchanged(reading) {
+		endedAt, err = backup.ChooseTimestamp(ctx, w.cluster, 0)
+	}
 	if err != nil {
 		return err
 	}
@@ -90,6 +94,13 @@ func (w *configurationWatcher) takeReading(ctx context.Context) error {
 	close(w.confirmed)
 	w.confirmed = make(chan struct{})
 	return nil
+}
+
+func (w *configurationWatcher) isUnchanged(reading *backup.Reading) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	start, isKnown := reading.GetRulesStart()
+	return reading.IsEqual(&w.latest.configuration) && (!isKnown || start <= w.confirmedThrough)
 }
 
 // storeClockSteps adds to the steps of earlier runs.

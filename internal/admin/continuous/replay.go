@@ -218,12 +218,25 @@ func (r *replay) finishReplay(ctx context.Context) error {
 		RestoreId: uint64(r.backupID), RestoredThrough: uint64(r.row.Position), AgeTimestamp: r.computeAgeTimestamp(ctx),
 	})
 	if err == nil && !r.row.SkipsSettings {
+		r.warnOfOmittedRules()
 		err = r.row.Configuration.ApplyTo(ctx, r.cluster, r.backupID, r.row.checkUnchanged)
 	}
 	if err != nil {
 		return err
 	}
 	return r.row.deleteRow(ctx)
+}
+
+// warnOfOmittedRules names the rules of the last snapshot if the position has none, as after an outage of the backup's readings.
+func (r *replay) warnOfOmittedRules() {
+	if r.source == nil || len(r.row.Configuration.ExpiryRules) > 0 {
+		return
+	}
+	m := r.source.manifest
+	if index := m.findSnapshotIndex(r.row.Position); index >= 0 && len(m.Snapshots[index].Configuration.ExpiryRules) > 0 {
+		r.cluster.ReportWarning(fmt.Errorf("the cluster gets no expiry rule, because none is known to have held at restored_through=%d; %s had [%s]",
+			r.row.Position, m.Snapshots[index].getName(), m.Snapshots[index].Configuration.DescribeRules()))
+	}
 }
 
 // computeAgeTimestamp returns zero if the source's clock steps are unknown, which only delays the expiry of the restored rows.

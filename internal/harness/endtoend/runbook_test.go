@@ -166,7 +166,7 @@ func TestRunbooksGiveEachAcknowledgedTransferExactlyOnce(t *testing.T) {
 
 	recoveries := map[string]func(*testing.T, runbookShell){
 		"lost region": func(t *testing.T, s runbookShell) {
-			s.variables["NEW"] = standby
+			s.variables["NEW"], s.variables["BACKUP"] = standby, stopped
 			s.noteRestoredThrough(s.runBlock(runbookPage, "A lost region", 0))
 			follower.requireSuccess(t, "The cluster is open")
 			if lost := s.runBlock(runbookPage, "A lost region", 1); !strings.Contains(lost, fmt.Sprint(uint64(lastAt))) || strings.Contains(lost, fmt.Sprint(uint64(survivedAt))) {
