@@ -9,8 +9,8 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
-	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // kindDocument is written only by writeLargeValues, and read only by the final audit.
@@ -40,39 +40,38 @@ func (c *client) writeLargeValues(end time.Duration) {
 	}
 }
 
-// flushStoresUntil frees write buffers at random times, which a full buffer does on a real node.
-func (r *run) flushStoresUntil(end time.Duration) {
-	c, random := r.cluster, r.injector.random
-	c.Schedule(random.sampleDuration(time.Millisecond, 100*time.Millisecond), func() {
-		if host := sampleElement(random, c.Hosts...); host.GetNode() != nil {
-			host.FlushStore()
+// flushSenders frees the write buffer of a source in the midst of its stream, as a full buffer does on a real node.
+func (r *run) flushSenders(frame *Frame) FrameAction {
+	_, envelopes := frame.Decode()
+	for _, envelope := range envelopes {
+		if chunk, isChunk := envelope.Body.(*wire.SnapshotChunk); isChunk && chunk.Type == wire.ChunkRows && r.injector.random.sampleChance(0.2) {
+			host := r.cluster.FindHost(frame.From)
+			r.cluster.Schedule(0, func() {
+				if host.GetNode() != nil {
+					host.FlushStore()
+				}
+			})
 		}
-		if c.now < end {
-			r.flushStoresUntil(end)
-		}
-	})
+	}
+	return FrameDeliver
 }
 
 // executeLargeValueRound makes the zones lag in turn, so that copies run beside the writes of large values.
 func (r *run) executeLargeValueRound() error {
 	const absence, presence = 500 * time.Millisecond, 700 * time.Millisecond
 	c, i := r.cluster, r.injector
-	// The seed's copy rate and range size are scaled down for values of a few bytes.
-	err := c.ChangeSettings(c.Hosts[0], func(settings *directory.Settings) { settings.CopyBytesPerSecond, settings.MaxRangeBytes = 4<<20, 64<<20 })
-	if err != nil {
-		return err
-	}
 	defer i.startFault("large_values", fault{func(*injector) func() { return nil }, true})()
+	c.Network.Interceptor = r.flushSenders
 	for _, zone := range zoneNames {
 		end := c.now + absence + presence
 		r.workload.startClient(func(writer *client) { writer.writeLargeValues(end) })
-		r.flushStoresUntil(end)
 		r.changer.changeLayout(absence + presence)
 		c.Schedule(absence, i.startZoneAbsence(zone))
 		if err := c.RunFor(absence + presence); err != nil {
 			return err
 		}
 	}
+	c.Network.Interceptor = nil
 	return r.finishRound(dataLossNone)
 }
 
@@ -80,7 +79,11 @@ func TestLargeValueSeedsKeepEveryRow(t *testing.T) {
 	const stride = 8
 	trace := openTrace(t)
 	runSeeds(stride, func(seed uint64) {
-		_, err := runScenario(seed, trace, func(r *run) error {
+		// The seed's sizes are scaled down for values of a few bytes. Only the retained log stays small, which forces copies.
+		s := generateScenario(seed)
+		s.config.Settings.CopyBytesPerSecond, s.config.Settings.MaxRangeBytes = 0, 0
+		s.config.SnapshotChunkBytes, s.config.CheckpointLogBytes, s.config.RetainedLogBytes = 0, 0, 16<<10
+		_, err := s.runWith(trace, func(r *run) error {
 			err := errors.Join(r.cluster.WaitUntilConverged(startupTimeout), r.runClient(clientTimeout, (*client).openAccounts))
 			for _, phase := range []func() error{
 				r.executeLargeValueRound,

@@ -56,7 +56,11 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 
 // runScenario calls execute with the cluster, the faults and the layout changes of the seed.
 func runScenario(seed uint64, trace io.Writer, execute func(*run) error) (Result, error) {
-	s := generateScenario(seed)
+	return generateScenario(seed).runWith(trace, execute)
+}
+
+func (s *scenario) runWith(trace io.Writer, execute func(*run) error) (Result, error) {
+	seed := s.config.Seed
 	if trace != nil {
 		fmt.Fprintf(trace, "scenario %+v\n", *s)
 	}

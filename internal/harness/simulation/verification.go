@@ -35,6 +35,11 @@ func (h *Host) EditStore(edit func(*mvcc.Session)) {
 	h.FlushStore()
 }
 
+// ScanMetadata reads the running node's store.
+func (h *Host) ScanMetadata(prefix []byte, visit func(key, value []byte) error) error {
+	return h.process.store.ScanMetadata(prefix, visit)
+}
+
 // GetHorizons returns those of the running node's store.
 func (h *Host) GetHorizons() mvcc.Horizons { return h.process.store.GetHorizons() }
 

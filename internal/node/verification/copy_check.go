@@ -181,19 +181,26 @@ func (s *copyStep) compareDigests(maxEnd []byte) {
 	})
 }
 
+// getCompleteTimestamp returns the lower one of the latest responses.
+func (s *copyStep) getCompleteTimestamp() hlc.Timestamp {
+	return min(s.responses[copyIndex].state.Complete, s.responses[referenceIndex].state.Complete)
+}
+
 func (s *copyStep) compareRows() {
+	// A response has the state after its read, which may include entries that the page lacks.
+	completeBeforeRead := s.getCompleteTimestamp()
 	s.readPages(mvcc.PageRequest{End: s.listingEnd, MaxBytes: listingPageBytes, ListsRows: true}, func(window mvcc.Window, own, reference *mvcc.Page, end []byte) {
 		ownState, referenceState := &s.responses[copyIndex].state, &s.responses[referenceIndex].state
 		listings := []listing{
 			copyIndex:      {node: s.Copy.Node(), rows: own.Rows},
 			referenceIndex: {node: s.Reference.Node(), rows: reference.Rows, deletionHorizon: referenceState.Horizons.Deletion},
 		}
-		if s.HasDifference {
+		if referenceState.HasRowGaps {
 			// The reference may have kept deleted rows, so one that the copy lacks is no proof of an omission.
 			listings[copyIndex].deletionHorizon = ownState.Horizons.Deletion
 		}
 		plan := planRepair(window, end, listings, Resolution{})
-		complete := min(ownState.Complete, referenceState.Complete)
+		complete := min(completeBeforeRead, s.getCompleteTimestamp())
 		isEqual := plan.countAdditions()+len(plan.unresolved) == 0
 		switch {
 		case !isEqual && window.Floors.History >= complete:

@@ -87,7 +87,7 @@ type response struct {
 	page               *mvcc.Page
 	routes             *routeReport
 	// isExtended adds the fields that v0.1.1 does not decode. It is set in the response
-	// to a capabilityProbe, and in one to the responder's own node.
+	// to a capabilityProbe or a copyCheckRequest, and in one to the responder's own node.
 	isExtended bool
 }
 
@@ -100,6 +100,7 @@ func (r *response) Code(c *codec.Codec) {
 	codec.Optional(c, &r.routes, (*routeReport).Code)
 	if c.HasSuffix(r.isExtended) {
 		c.Bool(&r.isExtended)
+		c.Bool(&r.state.HasRowGaps)
 		if r.page != nil {
 			codec.Uint(c, &r.page.FirstKeyTimestamp)
 		}

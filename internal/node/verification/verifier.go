@@ -109,7 +109,7 @@ func (v *Verifier) HandleMessage(envelope *wire.Envelope, message *wire.Verifica
 	}
 	if !message.IsResponse {
 		v.responder.serveRequest(&received, func(r *response) {
-			r.isExtended = from == v.loop.NodeID || received.generation == capabilityProbe
+			r.isExtended = from == v.loop.NodeID || received.generation == capabilityProbe || received.copyCheck != nil
 			v.loop.Send(from, wire.Envelope{Body: &wire.Verification{ID: id, IsResponse: true, Payload: codec.Append(nil, r)}})
 		})
 		return

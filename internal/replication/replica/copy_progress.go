@@ -14,7 +14,9 @@ import (
 // The progress of a copy is a row of metadata. It follows the rows of its streams and of the applied
 // entries in the write buffer, so those are durable whenever it is.
 
-const copyProgressPrefix, checkProgressPrefix = "copy/", "copy-check/"
+// v0.1.1 would serve the rows of the parts that it finds under its prefix "copy/", although they may be unchecked, or
+// have keys that a key list omits. With other prefixes, it copies them again after a rollback.
+const copyProgressPrefix, checkProgressPrefix = "copy-streams/", "copy-check/"
 
 // A flush saves the progress. Each adds a sorted run, so the interval doubles within these bounds. A node that
 // restarts often therefore saves often.

@@ -33,9 +33,10 @@ type RowState struct {
 	Complete, Threshold hlc.Timestamp
 	Horizons            mvcc.Horizons
 	LacksSpace          bool
+	HasRowGaps          bool
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. It omits HasRowGaps, which v0.1.1 does not decode.
 func (s *RowState) Code(c *codec.Codec) {
 	codec.Uint(c, &s.ID)
 	codec.Uint(c, &s.AppliedIndex)
@@ -91,7 +92,7 @@ func (h *Host) DescribeRows(group kv.GroupID) (RowState, kv.SpanSet) {
 	return RowState{
 		ID: r.id, AppliedIndex: r.appliedIndex, Voters: compared, Obstacle: r.describeComparisonObstacle(),
 		Generation: ownership.GetGeneration(), Complete: r.state.GetCompleteTimestamp(), Threshold: r.state.GetThreshold(),
-		Horizons: h.config.Store.GetHorizons(), LacksSpace: r.lacksSpaceForRows(),
+		Horizons: h.config.Store.GetHorizons(), LacksSpace: r.lacksSpaceForRows(), HasRowGaps: r.rowGaps != nil,
 	}, ownership.Spans
 }
 

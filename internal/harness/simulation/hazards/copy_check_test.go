@@ -232,6 +232,8 @@ func TestKeyListDeletesNothingWhileTheGroupHasADifference(t *testing.T) {
 	}
 	s.restartHosts(complete)
 	s.requireNoLease(complete) // It still has the deleted key.
+	// After a rollback, v0.1.1 would take this progress for that of a finished copy.
+	s.requireSuccess(complete.ScanMetadata([]byte("copy/"), func(key, _ []byte) error { return fmt.Errorf("the store has key=%q", key) }))
 
 	s.requireVerification(kv.MakePointSpan([]byte(deletedKey)), verification.KeepDeletions, 1, 1)
 	s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
