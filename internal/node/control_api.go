@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -27,6 +29,9 @@ func (n *Node) RegisterNode(storeID, quarantinedStoreID uint64, address, zone st
 func (n *Node) EditDirectory(edit func(*directory.Directory) (*directory.Directory, error), hasEffect func(current, next *directory.Directory) bool, done func(error)) {
 	n.control.directoryCache.EditDirectory(edit, hasEffect, done)
 }
+
+// HoldClockForRestart is liveness.Tracker.HoldClockForRestart. It must precede the first run of a loop.
+func (n *Node) HoldClockForRestart() (delay time.Duration) { return n.liveness.HoldClockForRestart() }
 
 // RefreshDirectory is control.DirectoryCache.RefreshDirectory.
 func (n *Node) RefreshDirectory(done func(error)) { n.control.directoryCache.RefreshDirectory(done) }

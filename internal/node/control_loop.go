@@ -151,6 +151,9 @@ func (c *controlLoop) tick() {
 		c.replaceLogOnlyNodeIfApproved()
 		c.placer.Tick()
 		c.verifier.Tick()
+		if c.placer.IsLeading() {
+			c.deleter.StoreClockStepsIfDue()
+		}
 		c.admitPlainNodeIDsIfDue()
 	}
 	c.deleter.Tick()

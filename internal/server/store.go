@@ -207,6 +207,7 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 		d.cancel(err)
 		return d.waitUntilStopped()
 	}
+	d.sleep(d.node.HoldClockForRestart())
 	d.startLoops(s.credentials, member.LookupAddress)
 	s.driver.Store(d)
 	s.config.Logger.Info("started", "cluster_id", fmt.Sprintf("%016x", d.node.GetDirectory().ClusterID), "node_id", d.node.GetID())

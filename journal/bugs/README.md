@@ -152,6 +152,7 @@ The [design decisions](../README.md) have their own index.
 - [A decommissioned or abandoned node rejoined after damage](recovery/removed-node-rejoins-after-damage.md)
 - [The original of a moved disk was accepted after a restart](recovery/restarted-original-of-a-file-copy-is-accepted.md)
 - [A stream of rows that its source restarted skipped rows](recovery/restarted-row-stream-skips-rows.md)
+- [A rolling restart turned off the fast failover for minutes](recovery/restarts-disable-fast-failover.md)
 - [The retired store of an interrupted join exited at every start](recovery/retired-store-of-an-interrupted-join-exits.md)
 - [A node that returned after an abandonment cost the majority](recovery/return-after-abandonment-costs-majority.md)
 - [A rolled-back node that missed an abandonment cost the majority](recovery/rolled-back-node-that-missed-abandonment-costs-majority.md)
@@ -436,6 +437,7 @@ The [design decisions](../README.md) have their own index.
 - [A rolling upgrade refused large gets](operations/rolling-upgrade-refuses-large-gets.md)
 - [A stream of short reading transactions starved expiry and `delete-span`](operations/short-readers-starve-deletions.md)
 - [A signal after the commit killed the command](operations/signal-after-commit-kills-the-command.md)
+- [Small steps of cluster time made rows expire early](operations/small-clock-steps-expire-rows-early.md)
 - [Status advised `init` for nodes of an existing cluster](operations/status-advises-init-for-existing-cluster.md)
 - [`status` failed where a load balancer was the only route](operations/status-fails-behind-a-load-balancer.md)
 - [Status followed an outdated directory](operations/status-follows-an-outdated-directory.md)

@@ -10,6 +10,9 @@ import (
 // minClockStep is above the steps of a restart and a failover, which retention periods count.
 const minClockStep = ceilingLead + ceilingStep + 2*maxToleratedSync + heartbeatInterval
 
+// minHistoryStep exceeds the difference of clock rates between two heartbeats, and the jitter of the wall clocks' samples.
+const minHistoryStep = 10 * time.Millisecond
+
 // stepDetector compares cluster time with the monotonic clock. Any loop may be the first to see a step.
 type stepDetector struct {
 	mutex sync.Mutex
@@ -17,6 +20,12 @@ type stepDetector struct {
 	// clusterTime is the reading at observedAt, or zero until the node has set its clock.
 	clusterTime hlc.Timestamp
 	observedAt  time.Duration
+	// readingTime is how long that reading may have taken.
+	readingTime time.Duration
+	// history has the steps of this run from minHistoryStep on.
+	history hlc.StepHistory
+	// smallStepLead is the part of cluster time's lead over the wall clocks that steps below minClockStep have caused.
+	smallStepLead time.Duration
 	// These are from the State of the previous run.
 	initialCeiling       hlc.Timestamp
 	initialWallClockLead time.Duration
@@ -28,24 +37,40 @@ type stepDetector struct {
 // node's start counts only up to State.WallClockLead, because the rest is its downtime. Any goroutine may call it.
 func (t *Tracker) GetClockStep() hlc.Step { return t.mergeClockStep(hlc.Step{}) }
 
+// GetStepHistory is GetClockStep for the steps of any size that this run has observed.
+func (t *Tracker) GetStepHistory() hlc.StepHistory {
+	t.GetClockStep()
+	t.stepDetector.mutex.Lock()
+	defer t.stepDetector.mutex.Unlock()
+	return t.stepDetector.history
+}
+
 // mergeClockStep takes a peer's view, which has the steps that this node missed and may repeat the others.
 func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	d := &t.stepDetector
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	startedAt := t.config.ReadMonotonic()
 	isSynchronized, clusterTime, now := t.synchronized.Load(), t.config.Clock.Peek(), t.config.ReadMonotonic()
 	previous, skipped := d.clusterTime, clusterTime.Sub(d.clusterTime)-(now-d.observedAt)
 	if previous == 0 {
 		previous, skipped = d.initialCeiling, min(clusterTime.Sub(d.initialCeiling), d.initialWallClockLead)
 	}
 	if isSynchronized && skipped >= minClockStep {
+		duration := skipped
 		if previous.Sub(d.step.End) < d.maxRetention {
-			skipped += d.step.Duration
+			duration += d.step.Duration
 		}
-		d.step = hlc.Step{End: clusterTime, Duration: skipped}
+		d.step = hlc.Step{End: clusterTime, Duration: duration}
 	}
 	if isSynchronized {
-		d.clusterTime, d.observedAt = clusterTime, now
+		if skipped-d.readingTime >= minHistoryStep {
+			d.history = d.history.Extend(hlc.StepHistory{{End: clusterTime, Duration: skipped}})
+		}
+		if d.clusterTime != 0 && skipped < minClockStep {
+			d.smallStepLead += skipped
+		}
+		d.clusterTime, d.observedAt, d.readingTime = clusterTime, now, now-startedAt
 	}
 	d.step = d.step.Merge(reported, d.maxRetention)
 	return d.step
@@ -56,6 +81,14 @@ func (t *Tracker) getWallClockLead() time.Duration {
 		return t.stepDetector.initialWallClockLead
 	}
 	return max(t.config.ReadWallClock().Sub(time.UnixMicro(int64(t.config.Clock.Peek().Microseconds()))), 0)
+}
+
+// limitSmallStepLead returns smallStepLead, after bounding it by the whole lead.
+func (d *stepDetector) limitSmallStepLead(wallLead time.Duration) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.smallStepLead = max(min(d.smallStepLead, wallLead), 0)
+	return d.smallStepLead
 }
 
 func (d *stepDetector) setMaxRetention(retention time.Duration) {

@@ -18,7 +18,7 @@ const (
 	// withdrawalDelay separates the two steps. It covers the spread of the first, and a heartbeat's round trip.
 	withdrawalDelay = heartbeatInterval / 2
 	// maxWallLead bounds the sum of the steps, which a flapping proxy could otherwise repeat without end.
-	// While cluster time leads wall time by more, promises last until they expire.
+	// While small steps have put cluster time further ahead of wall time, promises last until they expire.
 	maxWallLead = 2 * time.Second
 )
 
@@ -32,7 +32,7 @@ func (t *Tracker) DeclareFailed(node kv.NodeID, now time.Duration) {
 	}
 	// If the peer has missed two heartbeats, the other leases are that far ahead already, and one step suffices.
 	withdrawAt := max(now, min(now+withdrawalDelay, p.heartbeatAt+overdueTimeout))
-	if p.promisedEpoch.Load() == 0 || !p.isLeader || p.promiseExpiry <= withdrawAt || t.wallLead > maxWallLead {
+	if p.promisedEpoch.Load() == 0 || !p.isLeader || p.promiseExpiry <= withdrawAt || t.smallStepLead > maxWallLead {
 		return
 	}
 	t.config.Metrics.Count(metrics.PromiseShortened)

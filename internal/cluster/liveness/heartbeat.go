@@ -58,6 +58,8 @@ type schedule struct {
 	requestedCeiling hlc.Timestamp
 	// wallLead is how far cluster time was ahead of the fastest wall clock at the latest heartbeat.
 	wallLead time.Duration
+	// smallStepLead is the part of it that failovers may have caused.
+	smallStepLead time.Duration
 	// isolationProbedSince is set while each other zone has an overdue peer.
 	isolationProbedSince time.Duration
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
@@ -328,6 +330,8 @@ func (t *Tracker) followWallClocks(now, slew time.Duration) {
 	own := time.Duration(t.config.ReadWallClock().UnixNano())
 	t.config.Clock.Observe(hlc.MakeTimestamp(uint64(max(0, min(slowest, own).Microseconds())), 0))
 	t.wallLead = getUnixTime(t.config.Clock.Peek()) - max(fastest, own)
+	t.GetClockStep()
+	t.smallStepLead = t.stepDetector.limitSmallStepLead(t.wallLead)
 	if t.wallLead > wallTolerance {
 		t.config.Clock.LowerOffset(slew)
 	}

@@ -25,6 +25,8 @@ const (
 	ceilingLead = 450 * time.Millisecond
 	// ceilingStep is the extra lead of the durable ceiling, which saves syncs.
 	ceilingStep = 300 * time.Millisecond
+	// maxRestartDelay is the lead of the durable ceiling over cluster time, which may itself lead wall time by any amount.
+	maxRestartDelay = ceilingLead + ceilingStep
 	// suspicionTimeout is how long a heartbeat may lack a response.
 	suspicionTimeout = 250 * time.Millisecond
 	// busyWatchInterval is the period of heartbeats to a watched node that keeps
@@ -154,6 +156,18 @@ func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
 	t.markRunsDurable(persisted)
 	t.restoreContacts(persisted)
 	t.restoreRunFences(persisted)
+}
+
+// HoldClockForRestart follows Start. It stops the clock at the persisted ceiling, and returns the time until cluster time
+// has reached that. The node must send nothing meanwhile, or each quick restart would step cluster time by the difference.
+func (t *Tracker) HoldClockForRestart() (delay time.Duration) {
+	clock := t.config.Clock.Peek()
+	lead := min(getUnixTime(clock)-time.Duration(t.config.ReadWallClock().UnixNano()), maxRestartDelay)
+	if lead <= 0 {
+		return 0
+	}
+	t.config.Clock.LowerOffset(lead)
+	return max(lead-clock.Sub(t.stepDetector.initialCeiling), 0)
 }
 
 func (t *Tracker) getOrCreatePeer(id kv.NodeID) *peer {

@@ -15,7 +15,8 @@ type Deleter struct {
 	cache  *control.DirectoryCache
 	router *router.Router
 	sweeper
-	spanDeletions []*SpanDeletion
+	spanDeletions  []*SpanDeletion
+	isStoringSteps bool
 	// Tick has nothing to do before nextTickAt, unless the directory is no longer observedDirectory.
 	nextTickAt        time.Duration
 	observedDirectory *directory.Directory

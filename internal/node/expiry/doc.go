@@ -11,7 +11,7 @@
 //   - E2. The cutoff of a rule comes from a reading of the clock that precedes a refresh of the directory.
 //     So each expired row had reached the age of a rule while that rule was in force, also on a node
 //     that has missed its removal. Without the system group, no further row expires.
-//   - E3. The cutoff discounts the steps of cluster time, which liveness.Tracker keeps for the longest age.
+//   - E3. The cutoff discounts every step of cluster time (clock_steps.go).
 //   - E4. A cluster that is closed for a restore deletes nothing.
 //
 // The control loop calls every method, unless the method says that any goroutine may.

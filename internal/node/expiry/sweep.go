@@ -132,24 +132,25 @@ func (d *Deleter) refreshAndRenewSweeps(groups []kv.GroupID) {
 	d.cache.RefreshDirectory(func(err error) {
 		d.isRenewing, d.nextTickAt = false, 0
 		if err == nil && d.loop.Directory.Maintenance.RestoreID == 0 {
-			d.renewSweeps(groups, now, d.loop.Liveness.GetClockStep())
+			d.renewSweeps(groups, now)
 		}
 	})
 }
 
 // renewSweeps raises the cutoffs, and starts the passes that are due.
-func (d *Deleter) renewSweeps(groups []kv.GroupID, now hlc.Timestamp, step hlc.Step) {
+func (d *Deleter) renewSweeps(groups []kv.GroupID, now hlc.Timestamp) {
 	existing := make(map[sweepID]*sweep, len(d.sweeps))
 	for _, s := range d.sweeps {
 		existing[s.sweepID] = s
 	}
 	for _, rule := range d.loop.Directory.ExpiryRules {
+		cutoff := d.getCutoff(rule, now)
 		for _, group := range groups {
 			s := existing[sweepID{rule, group}]
 			if s == nil {
 				s = d.addSweep(sweepID{rule, group})
 			}
-			s.pass.request.Before = d.loop.Directory.GetExpiryCutoff(rule, now, step)
+			s.pass.request.Before = cutoff
 			if d.loop.Now >= s.nextPassAt && !s.pass.hasUnvisitedKeys() {
 				s.startPass()
 			}

@@ -1,0 +1,35 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+)
+
+func TestQuickRestartsDoNotAdvanceClusterTime(t *testing.T) {
+	c, first, second, _ := startTestCluster(t)
+	const restartCount = 12
+	for range restartCount {
+		ceiling := first.GetDurableCeiling()
+		c.restartNode(first)
+		delay := first.HoldClockForRestart()
+		requireAtLeast(t, "limit", maxRestartDelay, delay)
+		first.setIsolated(true)
+		c.runFor(delay)
+		first.setIsolated(false)
+		requireAtLeast(t, "clock", first.config.Clock.Peek(), ceiling)
+		c.runFor(time.Second)
+	}
+	// Each promise that expires moves the clock to its ceiling.
+	requireAtLeast(t, "limit", restartCount*(ceilingLead-promiseDuration), second.wallLead)
+}
+
+func TestWallClocksThatWereSetBackDoNotDisableTheFastFailover(t *testing.T) {
+	c, leader, first, _ := startClusterWithLeader(t)
+	for _, n := range c.nodes {
+		n.wallClockOffset = -time.Hour
+	}
+	c.runFor(time.Second)
+	c.refuseDials(leader)
+	c.runFor(2 * heartbeatInterval)
+	requireEqual(t, "promised_epoch", first.GetPromisedEpoch(leader.id), 0)
+}

@@ -1,0 +1,64 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+)
+
+// stepWallClocks waits until cluster time has followed.
+func (s *script) stepWallClocks(step time.Duration) {
+	for _, host := range s.cluster.Hosts {
+		host.WallClockOffset += step
+	}
+	s.runFor(300 * time.Millisecond)
+}
+
+// requireLifetime checks bob/row, which was written at the virtual time writtenAt.
+func (s *script) requireLifetime(writtenAt, age time.Duration) {
+	s.Helper()
+	s.runFor(writtenAt + age - 100*time.Millisecond - s.cluster.Now())
+	s.submitGet("bob/row").requireRows("bob/row=1")
+	s.awaitDeletion("bob/row")
+}
+
+func TestSmallStepsOfClusterTimeAddNoAge(t *testing.T) {
+	const age = 10 * time.Second
+	for name, disturb := range map[string]func(s *script){
+		"corrections": func(s *script) {
+			for range 4 {
+				s.stepWallClocks(2 * time.Second)
+			}
+		},
+		"corrections before a restart of all nodes": func(s *script) {
+			s.stepWallClocks(2 * time.Second)
+			s.stepWallClocks(2 * time.Second)
+			crashHosts(s.cluster.Hosts...)
+			s.runFor(time.Second)
+			s.restartHosts(s.cluster.Hosts...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			s.setExpiryRule(age)
+			writtenAt := s.cluster.Now()
+			s.commitBatch(makePut("bob/row", "1"))
+			disturb(s)
+			s.requireLifetime(writtenAt, age)
+		})
+	}
+}
+
+func TestRuleThatIsSetAfterTwoDistantStepsDiscountsBoth(t *testing.T) {
+	const age = 10 * time.Second
+	s := startScriptWithShortRetention(t)
+	writtenAt := s.cluster.Now()
+	s.commitBatch(makePut("bob/row", "1"))
+	s.stepWallClocks(time.Hour)
+	s.runFor(3 * shortRetention)
+	s.stepWallClocks(5 * time.Second)
+	crashHosts(s.cluster.Hosts...)
+	s.runFor(time.Second)
+	s.restartHosts(s.cluster.Hosts...)
+	s.setExpiryRule(age)
+	s.requireLifetime(writtenAt, age)
+}
