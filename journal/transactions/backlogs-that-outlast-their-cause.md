@@ -29,7 +29,7 @@ The threshold came from the simulation: commits per second, and aborts in parent
 | 4, the first guess | 241 (78) | 443 (117) | 853 (86) |
 | 8 | 218 (55) | 406 (67) | 848 (74) |
 
-**Cost.** After any conflict, a loop hashes the keys of its transactions for up to 20 s. While the limit holds, all marked keys share one queue, and so does every scan in a transaction.
+**Cost.** After any conflict, a loop hashes the keys of its transactions for up to 20 s. While the limit holds, all marked keys share one queue. The span of a scan is never marked.
 
 ## Scans
 

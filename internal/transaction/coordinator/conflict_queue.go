@@ -40,10 +40,10 @@ type contentionState struct {
 	expiresAt time.Duration
 }
 
-// hasContendedKey takes any scan for contended, because the limit knows only the hashes of keys.
+// hasContendedKey ignores the span of a scan. Otherwise one busy span would delay the scans of all others.
 func (c *Coordinator) hasContendedKey(s *step) bool {
 	limit := &c.conflictLimit
-	return limit.hasContendedKeys() && (s.scan != nil || slices.ContainsFunc(s.get.GetKeys(), limit.isContended) ||
+	return limit.hasContendedKeys() && (slices.ContainsFunc(s.get.GetKeys(), limit.isContended) ||
 		slices.ContainsFunc(s.operations, func(operation *parakvv1.Operation) bool { return limit.isContended(operation.GetKey()) }))
 }
 
