@@ -10,8 +10,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
-// changeReadTimeout covers a failover and one repetition of a lost request.
-const changeReadTimeout = 5 * time.Second
+// changeReadTimeout ends the read of a leaseholder that seems healthy. It is long, because the read may wait in a queue, and its
+// failure discards the buffer of its feed. The router ends the read of an unavailable group earlier.
+const changeReadTimeout = 20 * time.Second
 
 // CheckChangeFeedStart is changefeed.CheckStart with the node's directory and clock.
 func (n *Node) CheckChangeFeedStart(after hlc.Timestamp) *parakvv1.Error {

@@ -39,6 +39,7 @@ func (s *changeFeedService) ReadChanges(request *parakvv1.ReadChangesRequest, st
 	if streamCount > parakvv1.MaxChangeFeedCount {
 		return ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "the node already serves max_change_feed_count=%d feeds", parakvv1.MaxChangeFeedCount))
 	}
+	options.CountFeeds = func() int { return int(s.streamCount.Load()) }
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(s.frontend.Draining, func() { cancel(errNodeStopped) })()

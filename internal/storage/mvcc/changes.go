@@ -51,6 +51,8 @@ type ChangePage struct {
 	Through hlc.Timestamp
 	// PartialKey is set if Encoded ends with the changes of the timestamp Through+1 up to and including that key.
 	PartialKey []byte
+	// SkipCount measures the rows of other spans that the read has passed. See valueBytesPerSkip.
+	SkipCount int
 }
 
 // ChangeReader reads change rows on any goroutine.
@@ -71,47 +73,64 @@ func (r ChangeReader) ReadPage(query ChangeQuery) (ChangePage, error) {
 	}
 	view := r.store.openView()
 	defer view.closeView()
-	err := view.iterateBounds(rowcodec.MakeChangeBounds(query.After+1, query.Through), func(iterator *mergedIterator) error {
-		return collectChanges(iterator, &query, builder)
+	skipCount := 0
+	err := view.iterateBounds(rowcodec.MakeChangeBounds(query.After+1, query.Through), func(iterator *mergedIterator) (err error) {
+		skipCount, err = collectChanges(iterator, &query, builder)
+		return err
 	})
-	return builder.finishPage(), err
+	page := builder.finishPage()
+	page.SkipCount = skipCount
+	return page, err
 }
 
 // maxStepCount is the number of consecutive rows of other spans that a reader steps over before it seeks.
 // A seek costs as much as about 10 steps, and with many ranges a node's groups alternate every few rows.
 const maxStepCount = 24
 
+// A row of another span counts as one more skip for each valueBytesPerSkip of its value, because the reader has loaded its block.
+const valueBytesPerSkip = 256
+
+// getMaxSkipCount follows MaxBytes, so the many small pages of a feed over many groups take no longer than a few large ones.
+func (q *ChangeQuery) getMaxSkipCount() int {
+	const minSkipCount, pageBytesPerSkip = 1024, 32
+	return min(max(q.MaxBytes/pageBytesPerSkip, minSkipCount), maxSkipsPerChunk)
+}
+
 // collectChanges reads whole periods, because any row of a period may have its lowest timestamp.
-func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *changePageBuilder) error {
+func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *changePageBuilder) (skipCount int, err error) {
 	const rowsPerYield = 64
 	var yielder affinity.Yielder
 	// remainingSpans are those that end above the last row of period that was compared.
 	period, remainingSpans := rowcodec.GetChangePeriod(query.After+1), query.Spans
-	skipCount, stepCount := 0, 0
+	stepCount := 0
 	for rowCount, valid := 1, iterator.First(); valid; rowCount++ {
 		if rowCount%rowsPerYield == 0 {
 			yielder.YieldIfDue()
 		}
 		row, err := rowcodec.DecodeRowKey(iterator.Key())
 		if err != nil {
-			return err
+			return skipCount, err
 		}
 		if next := rowcodec.ChangePeriod(row.Period); next > period {
 			period, remainingSpans = next, query.Spans
-			if builder.isFull() || skipCount >= maxSkipsPerChunk {
+			if builder.isFull() || skipCount >= query.getMaxSkipCount() {
 				builder.lowerEnd(period.GetStart() - 1)
-				return nil
+				return skipCount, nil
 			}
 		}
 		remainingSpans = kv.DropSpansBefore(remainingSpans, row.Key)
 		if len(remainingSpans) > 0 && bytes.Compare(remainingSpans[0].Start, row.Key) <= 0 {
 			stepCount = 0
 			if err := collectChange(iterator, row, builder); err != nil {
-				return err
+				return skipCount, err
 			}
 		} else {
-			skipCount++
-			stepCount++
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return skipCount, err
+			}
+			weight := 1 + len(value)/valueBytesPerSkip
+			skipCount, stepCount = skipCount+weight, stepCount+weight
 		}
 		if stepCount > maxStepCount || len(remainingSpans) == 0 {
 			stepCount, valid = 0, iterator.SeekGE(findNextOwnRow(remainingSpans, row))
@@ -119,7 +138,7 @@ func collectChanges(iterator *mergedIterator, query *ChangeQuery, builder *chang
 			valid = iterator.Next()
 		}
 	}
-	return nil
+	return skipCount, nil
 }
 
 func collectChange(iterator *mergedIterator, row rowcodec.RowKey, builder *changePageBuilder) error {

@@ -27,6 +27,8 @@ type cursor struct {
 	hasHead       bool
 	pages         [][]byte
 	bufferedBytes int
+	// discardedBytes is zero, or the size of the changes that discardBuffer has dropped, until the next page arrives.
+	discardedBytes int
 	// nextReadAt is readInProgress while a read has no result.
 	nextReadAt time.Duration
 	// lastResult explains a stall. It has no changes.
@@ -66,13 +68,28 @@ func (c *cursor) advanceHead() error {
 	return decoder.Err()
 }
 
+// countBytes returns the size of the buffered changes, with the head.
+func (c *cursor) countBytes() int {
+	if !c.hasHead {
+		return 0
+	}
+	return len(c.head.Key) + len(c.head.Value) + c.bufferedBytes
+}
+
+// discardBuffer requires a head. It keeps the fact that the group has no change below that, so the others can advance until then.
+func (c *cursor) discardBuffer() {
+	c.discardedBytes = c.countBytes()
+	c.resolved, c.partialKey = min(c.resolved, c.head.Timestamp-1), nil
+	c.head, c.hasHead, c.pages, c.bufferedBytes = kv.Change{Timestamp: c.resolved}, false, nil, 0
+}
+
 // getRequestBytes returns the size of the next read, or zero if the buffer is full. The transaction that follows
 // position must be buffered whole, whatever its size, so its pages double up to a piece.
 func (c *cursor) getRequestBytes(position hlc.Timestamp, pageBytes, pieceBytes int) int {
 	switch {
 	case c.resolved <= position:
-		return max(pageBytes, min(c.bufferedBytes, pieceBytes))
-	case c.bufferedBytes < pageBytes:
+		return max(pageBytes, min(c.countBytes(), pieceBytes))
+	case c.countBytes() < pageBytes:
 		return pageBytes
 	}
 	return 0

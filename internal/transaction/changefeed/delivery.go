@@ -22,7 +22,7 @@ func (m *Merger) TakeResponses(now time.Duration) []*parakvv1.ReadChangesRespons
 	if m.IsFinished() || len(m.cursors) == 0 {
 		return nil
 	}
-	slowest := slices.MinFunc(m.cursors, func(left, right *cursor) int { return cmp.Compare(left.resolved, right.resolved) })
+	slowest := slices.MinFunc(m.cursors, compareResolved)
 	if slowest.resolved > m.position {
 		m.advancedAt = now
 		responses := m.mergeThrough(min(slowest.resolved, m.options.Until))
@@ -38,9 +38,20 @@ func (m *Merger) TakeResponses(now time.Duration) []*parakvv1.ReadChangesRespons
 	m.respondedAt = now
 	heartbeat := &parakvv1.ReadChangesResponse{ResolvedTimestamp: uint64(m.resumeAfter)}
 	if now-m.advancedAt >= stallTimeout {
-		heartbeat.StallCause = slowest.describeStall()
+		heartbeat.StallCause = m.findStalledCursor(slowest).describeStall()
 	}
 	return []*parakvv1.ReadChangesResponse{heartbeat}
+}
+
+func compareResolved(left, right *cursor) int { return cmp.Compare(left.resolved, right.resolved) }
+
+// findStalledCursor returns slowest, unless that only waits for the reads of other groups to end.
+func (m *Merger) findStalledCursor(slowest *cursor) *cursor {
+	reading := slices.DeleteFunc(slices.Clone(m.cursors), func(c *cursor) bool { return c.nextReadAt != readInProgress })
+	if len(reading) < m.getShare().readCount || len(slowest.lastResult.BlockingKey) > 0 {
+		return slowest
+	}
+	return slices.MinFunc(reading, compareResolved)
 }
 
 // mergeThrough advances the position to resolved, or to the end of the transaction that fills a piece.

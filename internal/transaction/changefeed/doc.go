@@ -12,4 +12,6 @@
 //   - F4. A cursor whose generation has changed starts again at the delivered position.
 //   - F5. Each reported position, other than the bounds of the request, has the node bits of this
 //     cluster, so a cluster that is restored from it refuses that position.
+//   - F6. The buffered changes and the reads in progress stay within the feed's share of the node's
+//     budget. Only the transaction that follows the position may exceed it, so the feed always advances.
 package changefeed

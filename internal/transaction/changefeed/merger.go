@@ -20,8 +20,6 @@ const (
 	pollTimePerGroup = 250 * time.Microsecond
 	// The groups are read in pollPhaseCount turns. All results at once would be a burst of megabytes, which commits would queue behind.
 	pollPhaseCount = 16
-	// The reads of all groups together ask for at most requestedPieceCount pieces.
-	requestedPieceCount = 32
 	// heartbeatInterval spaces the responses of a feed without progress.
 	heartbeatInterval = 500 * time.Millisecond
 	// stallTimeout is how long the position must be unchanged before responses name the cause.
@@ -41,6 +39,8 @@ type Merger struct {
 	advancedAt, respondedAt time.Duration
 	failure                 *parakvv1.Error
 	builder                 responseBuilder
+	// readCount is the number of reads without a result, also for cursors that have been replaced.
+	readCount int
 }
 
 // Read is a request that the driver sends to a group.
@@ -90,16 +90,32 @@ func (m *Merger) StartReads(routes *directory.Directory, now time.Duration) (rea
 	if m.IsFinished() {
 		return nil
 	}
-	pageBytes := max(min(m.options.PieceBytes, requestedPieceCount*m.options.PieceBytes/len(m.cursors)), 1)
-	for _, c := range m.cursors {
-		requestBytes := c.getRequestBytes(m.position, pageBytes, m.options.PieceBytes)
-		if now >= c.nextReadAt && requestBytes > 0 && c.resolved < m.options.Until {
-			c.nextReadAt = readInProgress
-			request := wire.ReadChanges{Spans: m.options.Spans, Generation: c.generation, After: c.resolved, AfterKey: c.partialKey, MaxBytes: uint32(requestBytes)}
-			reads = append(reads, &Read{Group: c.group, Request: request, cursor: c})
+	for share := m.getShare(); m.readCount < share.readCount; m.readCount++ {
+		c := m.selectCursor(share, now)
+		if c == nil {
+			break
 		}
+		c.nextReadAt = readInProgress
+		requestBytes := c.getRequestBytes(m.position, share.pageBytes, m.options.PieceBytes)
+		request := wire.ReadChanges{Spans: m.options.Spans, Generation: c.generation, After: c.resolved, AfterKey: c.partialKey, MaxBytes: uint32(requestBytes)}
+		reads = append(reads, &Read{Group: c.group, Request: request, cursor: c})
 	}
 	return reads
+}
+
+// selectCursor returns the cursor with the lowest resolved timestamp whose read is due, or nil.
+func (m *Merger) selectCursor(share budgetShare, now time.Duration) (selected *cursor) {
+	freeBytes := share.bufferBytes - m.countReservedBytes()
+	for _, c := range m.cursors {
+		if now < c.nextReadAt || c.resolved >= m.options.Until || (selected != nil && c.resolved >= selected.resolved) {
+			continue
+		}
+		lacksSpace := c.discardedBytes > max(freeBytes, 0) && c.resolved > m.position
+		if !lacksSpace && c.getRequestBytes(m.position, share.pageBytes, m.options.PieceBytes) > 0 {
+			selected = c
+		}
+	}
+	return selected
 }
 
 // updateRoutes keeps invariants F2 and F4.
@@ -132,13 +148,19 @@ func (m *Merger) findCursor(group kv.GroupID) *cursor {
 // HandleResult takes the router's response to read, which is nil if there was none.
 func (m *Merger) HandleResult(read *Read, response wire.Message, now time.Duration) {
 	c := read.cursor
+	m.readCount--
 	if m.IsFinished() || c != m.findCursor(read.Group) {
 		return
 	}
 	c.nextReadAt = m.getNextReadTime(c.group, now)
+	if c.resolved != read.Request.After || !bytes.Equal(c.partialKey, read.Request.AfterKey) {
+		c.nextReadAt = now // The result continues changes that discardBuffer has dropped.
+		return
+	}
 	switch response := response.(type) {
 	case *wire.ChangesResult:
 		m.acceptResult(c, response, now)
+		m.discardExcess(now)
 	case *router.Moved:
 		// The next StartReads gets the directory with that handover.
 	default:
@@ -155,7 +177,7 @@ func (m *Merger) acceptResult(c *cursor, result *wire.ChangesResult, now time.Du
 		return
 	}
 	if result.Resolved > c.resolved || (result.Resolved == c.resolved && len(result.PartialKey) > 0) {
-		c.resolved, c.partialKey = result.Resolved, bytes.Clone(result.PartialKey)
+		c.resolved, c.partialKey, c.discardedBytes = result.Resolved, bytes.Clone(result.PartialKey), 0
 		m.checkDecoding(c, c.appendPage(result.Changes))
 	}
 	if result.HasMore {

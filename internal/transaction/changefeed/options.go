@@ -19,6 +19,8 @@ type Options struct {
 	After, Until hlc.Timestamp
 	// PieceBytes is the size of a response, and the most that is requested from one group at a time.
 	PieceBytes int
+	// CountFeeds returns the number of feeds that share the node's budget. It is nil for a feed that buffers next to nothing.
+	CountFeeds func() int
 	// AllowsClosedCluster is for a check that every group records. The rows of a restore are no transactions.
 	AllowsClosedCluster bool
 }

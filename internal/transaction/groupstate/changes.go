@@ -83,20 +83,48 @@ func (s *State) PrepareChangeQuery(query *mvcc.ChangeQuery) mvcc.ChangeReader {
 		}
 		return true
 	})
+	query.Through = limitToSumCount(counters, query.After, query.Through, s.getPieceSumCount())
 	for _, k := range counters {
-		s.addUnstoredSums(query, k, s.getPieceSumCount()/len(counters)+1)
+		s.addUnstoredSums(query, k)
 	}
 	return s.session.NewChangeReader()
 }
 
-func (s *State) addUnstoredSums(query *mvcc.ChangeQuery, k *counter, remainingCount int) {
-	key, base := bytes.Clone(k.key), s.getBase(k.key, k)
+// limitToSumCount returns the timestamp of the delta number maxSumCount above after, among all counters, or through if that is lower.
+func limitToSumCount(counters []*counter, after, through hlc.Timestamp, maxSumCount int) hlc.Timestamp {
+	var timestamps []hlc.Timestamp
+	keepEarliest := func() {
+		if len(timestamps) >= maxSumCount {
+			slices.Sort(timestamps)
+			timestamps = timestamps[:maxSumCount]
+			through = timestamps[maxSumCount-1]
+		}
+	}
+	for _, k := range counters {
+		for timestamp := range k.deltas.iterateSumsAfter(after) {
+			if timestamp >= through {
+				break
+			}
+			timestamps = append(timestamps, timestamp)
+			if len(timestamps) == 2*maxSumCount {
+				keepEarliest()
+			}
+		}
+	}
+	keepEarliest()
+	return through
+}
+
+func (s *State) addUnstoredSums(query *mvcc.ChangeQuery, k *counter) {
+	var key []byte
+	var base int128.Int
 	for timestamp, sum := range k.deltas.iterateSumsAfter(query.After) {
-		if timestamp > query.Through || remainingCount == 0 {
-			query.Through = min(query.Through, timestamp-1)
+		if timestamp > query.Through {
 			return
 		}
-		remainingCount--
+		if key == nil {
+			key, base = bytes.Clone(k.key), s.getBase(k.key, k)
+		}
 		query.Unstored = append(query.Unstored, kv.Change{Timestamp: timestamp, Key: key, Value: base.Add(sum).AppendDecimal(nil)})
 	}
 }

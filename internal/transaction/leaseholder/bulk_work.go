@@ -28,7 +28,9 @@ func ClassifyRequest(message wire.Message) (class bulkshare.Class, isBulk bool) 
 		return bulkshare.Foreground, len(message.Spans) > limits.SmallReadKeyCount
 	case *wire.ReadClock:
 		return bulkshare.Foreground, len(message.Spans) > limits.SmallReadKeyCount
-	case *wire.ReadChanges, *wire.DeleteRows:
+	case *wire.ReadChanges:
+		return bulkshare.ChangeFeed, true
+	case *wire.DeleteRows:
 		return bulkshare.Maintenance, true
 	default:
 		return bulkshare.Foreground, false
@@ -71,9 +73,13 @@ func (l *Leaseholder) isLongScan(r *request) bool {
 	return r.scanPass.visitedKeyCount >= maxForegroundPieceCount*l.makePiece().RemainingKeyCount
 }
 
-// runMaintenance runs work off the loop, and then done in a turn of bulkshare.Maintenance.
-func (l *Leaseholder) runMaintenance(work, done func()) {
-	l.Context.RunInBackground(work, func() { l.Context.Bulk.AddTask(bulkshare.Maintenance, done) })
+// runMaintenance is runJob for bulkshare.Maintenance.
+func (l *Leaseholder) runMaintenance(work, done func()) { l.runJob(bulkshare.Maintenance, work, done) }
+
+// runJob runs work off the loop, and then done in a turn of class.
+func (l *Leaseholder) runJob(class bulkshare.Class, work, done func()) {
+	l.Context.Bulk.StartJob(class)
+	l.Context.RunInBackground(work, func() { l.Context.Bulk.FinishJob(class, done) })
 }
 
 // limitResultBytes takes the byte limit in the body of r. Zero is no limit.

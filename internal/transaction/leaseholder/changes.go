@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/bulkshare"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -13,8 +14,13 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
-// openWriterPushAge is how far an open transaction may hold back the change feed before its commit timestamp is raised.
-const openWriterPushAge = 50 * time.Millisecond
+const (
+	// openWriterPushAge is how far an open transaction may hold back the change feed before its commit timestamp is raised.
+	openWriterPushAge = 50 * time.Millisecond
+	// A read is charged by its skips and bytes, because its duration includes waits for the disk and for a core.
+	costPerSkip       = 150 * time.Nanosecond
+	costPerChangeByte = 2 * time.Nanosecond
+)
 
 // handleReadChanges chooses the interval on the loop, and reads its rows in the background.
 func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventloop.Caller) {
@@ -43,13 +49,15 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 	reader := l.state.PrepareChangeQuery(&query)
 	var page mvcc.ChangePage
 	var err error
-	l.runMaintenance(func() {
+	l.runJob(bulkshare.ChangeFeed, func() {
 		query.Spans = ownedSpans.IntersectSpans(query.Spans)
 		page, err = reader.ReadPage(query)
 	}, func() {
 		if err != nil {
 			panic(err) // As in a Session, a *mvcc.StorageError stops the loop.
 		}
+		cost := time.Duration(page.SkipCount)*costPerSkip + time.Duration(len(page.Encoded))*costPerChangeByte
+		l.Context.Bulk.Charge(bulkshare.ChangeFeed, l.Context.Now, cost)
 		if page.Through < result.Resolved {
 			result = &wire.ChangesResult{Horizon: result.Horizon, Resolved: page.Through, PartialKey: page.PartialKey, HasMore: true}
 		}
