@@ -42,6 +42,11 @@ func (n *Node) CollectReadiness(done func(Readiness)) {
 	})
 }
 
+// ProbeReadiness is CollectReadiness, but calls done only once the control loop has responded too.
+func (n *Node) ProbeReadiness(done func(Readiness)) {
+	n.control.post(func() { n.CollectReadiness(done) })
+}
+
 // hasPredecessor reports whether a group may still count a node whose disk this one has replaced.
 func (n *Node) hasPredecessor() bool {
 	d := n.GetDirectory()

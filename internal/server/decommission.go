@@ -71,12 +71,12 @@ func (s *Server) finishDecommission(cause error) error {
 	return errors.Join(os.RemoveAll(d.getStorePath()), os.RemoveAll(d.getLogPath()))
 }
 
-// reportDraining keeps load balancers away from a draining or isolated node, until the node
+// reportDraining keeps load balancers away from a draining, isolated or blocked node, until the node
 // stops. The health of the whole server stays, so that no supervisor kills it.
 func (s *Server) reportDraining(d *driver) {
 	for d.sleep(drainingPollInterval) {
 		status := healthv1.HealthCheckResponse_SERVING
-		if d.node.IsDraining() || d.node.IsIsolated() {
+		if d.node.IsDraining() || d.node.IsIsolated() || d.hasBlockedLoop.Load() {
 			status = healthv1.HealthCheckResponse_NOT_SERVING
 		}
 		s.health.SetServingStatus(parakvv1.KeyValue_ServiceDesc.ServiceName, status)

@@ -56,6 +56,8 @@ type driver struct {
 	logSyncer *logSyncer
 	// clockOffset is an injected fault, in nanoseconds.
 	clockOffset atomic.Int64
+	// hasBlockedLoop is set while reportReadiness has waited longer than loopResponseTimeout for a loop.
+	hasBlockedLoop atomic.Bool
 }
 
 // openDriver opens the node in store. The caller must call waitUntilStopped.

@@ -7,7 +7,7 @@ import (
 
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/lemonfield-pay/parakv/internal/server/frontend"
+	"github.com/lemonfield-pay/parakv/internal/node"
 )
 
 const (
@@ -18,6 +18,9 @@ const (
 	unreadyIntervalDivisor = 10
 	// obstacleReportDelay is longer than a failover or an ordinary start, which are not logged.
 	obstacleReportDelay = 1500 * time.Millisecond
+	// An event loop is blocked if it has not responded for loopResponseTimeout, as when its file system accepts no write.
+	loopResponseTimeout = 2 * time.Second
+	blockedLoopObstacle = "an event loop does not respond; check the file systems of the node"
 )
 
 // reportAcceptance sets the health status once the node accepts requests, until it stops.
@@ -36,8 +39,12 @@ func (s *Server) reportReadiness(d *driver) {
 	defer s.health.SetServingStatus(readinessServiceName, healthv1.HealthCheckResponse_NOT_SERVING)
 	reportedObstacle, readyAt := "the node is starting", time.Now()
 	for {
-		readiness, err := frontend.WaitForCallback(d.ctx, d.backend, d.node.CollectReadiness)
-		if err != nil {
+		readiness, isRunning := d.waitForReadiness(func() {
+			reportedObstacle = blockedLoopObstacle
+			s.health.SetServingStatus(readinessServiceName, healthv1.HealthCheckResponse_NOT_SERVING)
+			s.config.Logger.Warn("not ready", "cause", blockedLoopObstacle)
+		})
+		if !isRunning {
 			return
 		}
 		obstacle, unreadyTime := readiness.DescribeObstacle(), time.Since(readyAt)
@@ -59,6 +66,25 @@ func (s *Server) reportReadiness(d *driver) {
 		}
 		if !d.sleep(interval) {
 			return
+		}
+	}
+}
+
+// waitForReadiness calls onBlocked after loopResponseTimeout. It then keeps waiting, so no further probes queue on the blocked loop.
+func (d *driver) waitForReadiness(onBlocked func()) (readiness node.Readiness, isRunning bool) {
+	results := make(chan node.Readiness, 1)
+	d.node.ProbeReadiness(func(result node.Readiness) { results <- result })
+	timeout := time.After(loopResponseTimeout + d.config.ToleratedStall)
+	for {
+		select {
+		case readiness = <-results:
+			d.hasBlockedLoop.Store(false)
+			return readiness, true
+		case <-timeout:
+			d.hasBlockedLoop.Store(true)
+			onBlocked()
+		case <-d.ctx.Done():
+			return readiness, false
 		}
 	}
 }

@@ -70,10 +70,10 @@ type Cluster struct {
 
 type clusterNode struct {
 	config server.Config
+	server *server.Server
 	// stop is nil while the node is stopped.
 	stop            context.CancelFunc
 	exited          chan error
-	httpAddress     string
 	portReservation *os.File
 }
 
@@ -205,7 +205,7 @@ func (c *Cluster) startNode(index int) error {
 	node.config.ListenAddress, c.Endpoints[index] = running.GetAddress(), running.GetAddress()
 	ctx, stop := context.WithCancel(context.Background())
 	exited := make(chan error, 1)
-	node.stop, node.exited, node.httpAddress = stop, exited, running.GetHTTPAddress()
+	node.server, node.stop, node.exited = running, stop, exited
 	go func() {
 		err := running.Run(ctx)
 		exited <- err
@@ -223,7 +223,10 @@ func (c *Cluster) startNode(index int) error {
 func (c *Cluster) GetConfig(index int) *server.Config { return &c.nodes[index].config }
 
 // GetHTTPAddress returns the address of a running node's status page and /metrics.
-func (c *Cluster) GetHTTPAddress(index int) string { return c.nodes[index].httpAddress }
+func (c *Cluster) GetHTTPAddress(index int) string { return c.GetServer(index).GetHTTPAddress() }
+
+// GetServer returns the server of a node's latest start.
+func (c *Cluster) GetServer(index int) *server.Server { return c.nodes[index].server }
 
 // StopNode shuts a node down, if it runs, and returns its error.
 func (c *Cluster) StopNode(index int) error {
