@@ -60,6 +60,9 @@ func (t *Tracker) observeOwnStall(now time.Duration) {
 	}
 	stall := now - max(t.nextHeartbeatAt, t.resumedAt)
 	t.resumedAt = now
+	if t.isolationProbedSince != 0 {
+		t.isolationProbedSince += stall
+	}
 	if now-t.nextHeartbeatAt >= maxCongestionDelay {
 		return // The replicas may be far behind, and must hear from their leaders again.
 	}

@@ -60,7 +60,7 @@ type schedule struct {
 	wallLead time.Duration
 	// smallStepLead is the part of it that failovers may have caused.
 	smallStepLead time.Duration
-	// isolationProbedSince is set while each other zone has an overdue peer.
+	// isolationProbedSince is set while each other zone has an overdue peer. A responding peer renews it, and this node's stalls postpone it.
 	isolationProbedSince time.Duration
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
 	syncPendingSince time.Duration
@@ -151,6 +151,9 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		}
 		isMonitored, hasSentData := p.isMonitored(now), p.dataSeenAt != 0 && now-p.dataSeenAt <= congestionDelay
 		p.isQuiet.Store(isMonitored && !hasSentData)
+		if t.isRetiredAndSuspected(p) {
+			continue
+		}
 		if !isMonitored {
 			p.awaitingResponseSince = 0
 			p.hasFailed.Store(false)
@@ -171,6 +174,16 @@ func (t *Tracker) sendHeartbeats(now time.Duration) (changed bool) {
 		t.sendHeartbeat(p, now)
 	}
 	return changed
+}
+
+// isRetiredAndSuspected reports whether p has retired and stopped responding. It gets no more heartbeats, because each
+// failed dial would extend its watch. It stays suspected, because routers take any other peer for healthy.
+func (t *Tracker) isRetiredAndSuspected(p *peer) bool {
+	if !p.suspected.Load() || p.replicaCount.Load() > 0 {
+		return false
+	}
+	node := t.directory.FindNode(p.id)
+	return node != nil && node.Retired
 }
 
 func (p *peer) isMonitored(now time.Duration) bool {

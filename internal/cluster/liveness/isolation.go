@@ -9,12 +9,12 @@ import (
 // minIsolationProbeTime ends with the suspicion of the peers that started the probe, rounded as in hasAwaitedResponse.
 const minIsolationProbeTime = suspicionTimeout - overdueTimeout - heartbeatInterval/2
 
-// iterateOtherZones yields each known peer outside this node's zone, with its zone.
+// iterateOtherZones yields each known peer outside this node's zone that has not retired, with its zone.
 func (t *Tracker) iterateOtherZones() iter.Seq2[*peer, string] {
 	return func(yield func(*peer, string) bool) {
 		ownZone := t.directory.FindNode(t.config.NodeID).Zone
 		for p := range t.iteratePeers() {
-			if node := t.directory.FindNode(p.id); node != nil && node.Zone != ownZone && !yield(p, node.Zone) {
+			if node := t.directory.FindNode(p.id); node != nil && !node.Retired && node.Zone != ownZone && !yield(p, node.Zone) {
 				return
 			}
 		}
@@ -51,8 +51,10 @@ func (t *Tracker) probeIsolation(now time.Duration) {
 		t.isolationProbedSince = 0
 		return
 	}
-	t.isolationProbedSince = cmp.Or(t.isolationProbedSince, now)
 	responder, ownZone := t.findRespondingPeer(now, overdueTimeout), t.directory.FindNode(t.config.NodeID).Zone
+	if t.isolationProbedSince == 0 || responder != nil {
+		t.isolationProbedSince = now
+	}
 	for index := range t.directory.Nodes {
 		if node := &t.directory.Nodes[index]; node.Zone != ownZone && node.HasAddress() && (responder == nil || responder.id == node.ID) {
 			p := t.getOrCreatePeer(node.ID)
