@@ -1,0 +1,99 @@
+package hazards
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+// peerConnection is one direction of a TCP connection. Heartbeats have their own.
+type peerConnection struct {
+	from, to kv.NodeID
+	isUrgent bool
+}
+
+// queueFrames delivers the matching frames of each connection in order. getDelay takes the remaining wait of the frame's predecessor.
+func (s *slowScript) queueFrames(matches func(*simulation.Frame) bool, getDelay func(frame *simulation.Frame, queueTime time.Duration) time.Duration) {
+	network, arrivalTimes := s.cluster.Network, map[peerConnection]time.Duration{}
+	next := network.Interceptor
+	network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		if s.isHealed || !matches(frame) {
+			return next(frame)
+		}
+		connection := peerConnection{from: frame.From, to: frame.To, isUrgent: frame.Urgent}
+		queueTime := max(arrivalTimes[connection]-s.cluster.Now(), 0)
+		delay := max(getDelay(frame, queueTime), queueTime, network.ZoneDelay)
+		arrivalTimes[connection] = s.cluster.Now() + delay
+		network.DeliverFrame(frame, delay)
+		return simulation.FrameDrop
+	}
+}
+
+// checkLoadAfterReaction runs transfers every 10 ms. After twice slowNodeReactionTime, nine of ten must commit within maxLatency.
+func (s *slowScript) checkLoadAfterReaction(coordinator *simulation.Host, maxLatency time.Duration) error {
+	const interval, measuredCount = 10 * time.Millisecond, 400
+	var transactions []*transaction
+	for range int(2*slowNodeReactionTime/interval) + measuredCount {
+		transactions = append(transactions, s.submitBatch(coordinator, makeAdd(alice, 1), makeAdd(bob, 1)))
+		s.runFor(interval)
+	}
+	s.runFor(maxLatency)
+	lateCount := 0
+	for _, t := range transactions[len(transactions)-measuredCount:] {
+		if t.Response == nil || t.Response.GetError() != nil || t.Completed-t.Submitted > maxLatency {
+			lateCount++
+		}
+	}
+	if lateCount > measuredCount/10 {
+		return fmt.Errorf("late_count=%d of %d transfers did not commit within max_latency=%v", lateCount, measuredCount, maxLatency)
+	}
+	return nil
+}
+
+func TestNodeWithPacketLossGivesUpItsLeases(t *testing.T) {
+	const lossProbability, retransmissionTimeout, maxLatency = 0.05, 200 * time.Millisecond, 50 * time.Millisecond
+	t.Run("all packets", func(t *testing.T) {
+		s := startSlowScript(t)
+		leader, _, _ := s.getInitialMembers(bob)
+		s.partitionHost(leader, s.cluster.Hosts...)
+		s.requireSuccess(s.checkLoadAfterReaction(s.coordinator, maxLatency))
+	})
+	t.Run("some packets", func(t *testing.T) {
+		s, random := startSlowScript(t), rand.New(rand.NewPCG(*seed, 0))
+		leader, _, _ := s.getInitialMembers(bob)
+		// A lost packet delays its connection until the retransmission.
+		s.queueFrames(func(frame *simulation.Frame) bool { return frame.From == leader.GetID() || frame.To == leader.GetID() },
+			func(_ *simulation.Frame, queueTime time.Duration) time.Duration {
+				if queueTime <= s.cluster.Network.ZoneDelay && random.Float64() < lossProbability {
+					return retransmissionTimeout
+				}
+				return 0
+			})
+		testcheck.ExpectFailure(t, "A node with packet loss keeps its leases", s.checkLoadAfterReaction(s.coordinator, maxLatency))
+	})
+}
+
+func TestCoordinatorUsesARelayInsteadOfASlowLink(t *testing.T) {
+	const bytesPerSecond, maxLatency = 5000, time.Second
+	t.Run("cut link", func(t *testing.T) {
+		s := startSlowScript(t)
+		leader, _, _ := s.getInitialMembers(bob)
+		s.partitionHost(s.rival, leader)
+		s.requireSuccess(s.checkLoadAfterReaction(s.rival, maxLatency))
+	})
+	t.Run("slow link", func(t *testing.T) {
+		s := startSlowScript(t)
+		leader, _, _ := s.getInitialMembers(bob)
+		isOnLink := func(id kv.NodeID) bool { return id == leader.GetID() || id == s.rival.GetID() }
+		s.queueFrames(func(frame *simulation.Frame) bool { return isOnLink(frame.From) && isOnLink(frame.To) },
+			func(frame *simulation.Frame, queueTime time.Duration) time.Duration {
+				return queueTime + time.Duration(len(frame.Data))*time.Second/bytesPerSecond
+			})
+		testcheck.ExpectFailure(t, "One slow link delays or fails the transactions that cross it", s.checkLoadAfterReaction(s.rival, maxLatency))
+	})
+}
