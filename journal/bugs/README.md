@@ -211,12 +211,14 @@ The [design decisions](../README.md) have their own index.
 ## Peer network
 
 - [A connected node declared itself isolated](network/connected-node-declares-itself-isolated.md)
+- [Packet loss and one slow link are not detected](network/degraded-links-are-not-detected.md)
 - [Failed handshakes counted as contact](network/failed-handshakes-count-as-contact.md)
 - [The follower of a deposed leader counted as a relay](network/follower-of-a-deposed-leader-counts-as-a-relay.md)
 - [A long round trip counted as a silent node](network/long-round-trip-counts-as-silence.md)
 - [One flipped bit in a frame's length silenced a peer connection](network/one-flipped-length-bit-silences-a-peer-connection.md)
 - [Refusals reset the backoff of a client's dials](network/refusals-reset-the-backoff-of-dials.md)
 - [Relayed calls flooded their relay](network/relayed-calls-flood-the-relay.md)
+- [Retired nodes were dialed forever, and made a shared stall look like isolation](network/retired-nodes-are-dialed-forever.md)
 - [A slow receiver counts as silent](network/slow-receiver-counts-as-silent.md)
 - [Starved nodes counted as lost contact](network/starved-nodes-count-as-lost-contact.md)
 
@@ -345,6 +347,9 @@ The [design decisions](../README.md) have their own index.
 
 ## Backup and bulk work
 
+- [Feeds that caught up stopped commits, and did not advance](backup/catching-up-feeds-stop-commits.md)
+- [Feeds over large values exhausted the memory of nodes](backup/feeds-over-large-values-exhaust-memory.md)
+- [An open transaction with many adds throttled a late feed](backup/open-adds-throttle-a-late-feed.md)
 - [Behind nginx, a backup took its own write for that of another process](backup/own-write-counts-as-a-conflict.md)
 - [Through a proxy, a backup canceled its uploads on a working slow link](backup/slow-link-times-out.md)
 - [One slow S3 connection stalled a command without a limit](backup/slow-connection-stalls-a-command.md)
@@ -434,6 +439,7 @@ The [design decisions](../README.md) have their own index.
 - [`outcome` exited with code 1 for a committed transaction](operations/outcome-of-committed-transaction-exits-1.md)
 - [Placement commands trusted an isolated endpoint](operations/placement-commands-trust-isolated-endpoint.md)
 - [A quarantine at a start raised no alert](operations/quarantine-of-corrupt-log-raises-no-alert.md)
+- [`/readyz` stayed 200 while an event loop was blocked](operations/readyz-stays-200-beside-a-blocked-loop.md)
 - [A rolling upgrade refused large gets](operations/rolling-upgrade-refuses-large-gets.md)
 - [A stream of short reading transactions starved expiry and `delete-span`](operations/short-readers-starve-deletions.md)
 - [A signal after the commit killed the command](operations/signal-after-commit-kills-the-command.md)
