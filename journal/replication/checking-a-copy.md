@@ -24,6 +24,9 @@ Only the last was built.
 - **A copy that equals any one voter may serve.** If it had to equal both, a group with a difference could never replace a dead node: the pass that removes the difference needs three voters.
 - **No cluster version.** The check matters most during the rolling upgrade. A request with the highest generation, which v0.1.1 ignores, asks whether the peer decodes the additional fields. Otherwise the copy uses the pages of a pass.
 
-A wrong guess: the state in a response was taken for that of its page. It is read afterwards, so in 1 of 256 seeds a replica seemed to lack the rows of an entry that it had applied in between.
+Two mistakes followed the first landing. Each step took the replica's current threshold, which a reference of v0.1.1 never reached beside open transactions, so a rolling upgrade stalled.
+A model that wrote none of the code found that. The threshold now stays fixed after the last stream (`TestCopyFromV011EndsBesideOpenTransactions`).
+
+And the state in a response was taken for that of its page. It is read afterwards, so in 1 of 256 seeds a replica seemed to lack the rows of an entry that it had applied in between.
 
 A row that a sender invents, with a valid key in order, keeps the copy from serving. But a pass then takes it for a fact that the others lack.

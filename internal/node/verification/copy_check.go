@@ -181,14 +181,7 @@ func (s *copyStep) compareDigests(maxEnd []byte) {
 	})
 }
 
-// getCompleteTimestamp returns the lower one of the latest responses.
-func (s *copyStep) getCompleteTimestamp() hlc.Timestamp {
-	return min(s.responses[copyIndex].state.Complete, s.responses[referenceIndex].state.Complete)
-}
-
 func (s *copyStep) compareRows() {
-	// A response has the state after its read, which may include entries that the page lacks.
-	completeBeforeRead := s.getCompleteTimestamp()
 	s.readPages(mvcc.PageRequest{End: s.listingEnd, MaxBytes: listingPageBytes, ListsRows: true}, func(window mvcc.Window, own, reference *mvcc.Page, end []byte) {
 		ownState, referenceState := &s.responses[copyIndex].state, &s.responses[referenceIndex].state
 		listings := []listing{
@@ -200,7 +193,7 @@ func (s *copyStep) compareRows() {
 			listings[copyIndex].deletionHorizon = ownState.Horizons.Deletion
 		}
 		plan := planRepair(window, end, listings, Resolution{})
-		complete := min(completeBeforeRead, s.getCompleteTimestamp())
+		complete := min(ownState.Complete, referenceState.Complete)
 		isEqual := plan.countAdditions()+len(plan.unresolved) == 0
 		switch {
 		case !isEqual && window.Floors.History >= complete:

@@ -64,7 +64,10 @@ type CopyCheckResult struct {
 type copyChecker struct {
 	progress copyprogress.Progress
 	// sources have provided a stream since the node's start.
-	sources   []kv.ReplicaID
+	sources []kv.ReplicaID
+	// threshold is the replica's at the first step after the latest stream, or zero. A reference of v0.1.1
+	// serves no rows above its oldest lock, so it would never reach a threshold that rose with each step.
+	threshold hlc.Timestamp
 	isRunning bool
 	// failureCount counts the steps since the last one that advanced, and selects the next reference.
 	failureCount int
@@ -106,10 +109,11 @@ func (r *Replica) advanceCopyCheck() {
 	if len(references) == 0 || scheduler.copyCheckCount >= maxCopyCheckCount || r.context.Now < c.nextStepAt {
 		return
 	}
+	c.threshold = cmp.Or(c.threshold, r.state.GetThreshold())
 	check := CopyCheck{
 		Group: r.group, Copy: r.id, Reference: references[c.failureCount%len(references)], Members: r.membership.listMembers(),
 		Generation: r.state.GetOwnership().GetGeneration(), Gaps: r.rowGaps.gaps,
-		Keys: pending[0].Keys, Since: pending[0].Complete, Threshold: r.state.GetThreshold(),
+		Keys: pending[0].Keys, Since: pending[0].Complete, Threshold: c.threshold,
 		HasDifference: r.verification.HasDifference, Timeout: max(c.timeout, r.extendToRoundTrip(minCopyCheckTimeout)),
 	}
 	// After a further gap, the streams bring the rows from this timestamp on.
@@ -130,6 +134,14 @@ func (r *Replica) advanceCopyCheck() {
 		c.observeStatus(result.Status, check.Timeout, r.context.Now)
 		r.advanceCopyCheck()
 	})
+}
+
+// observeStream follows each finished stream.
+func (c *copyChecker) observeStream(source kv.ReplicaID) {
+	c.threshold = 0
+	if !slices.Contains(c.sources, source) {
+		c.sources = append(c.sources, source)
+	}
 }
 
 func (c *copyChecker) observeStatus(status CopyCheckStatus, timeout, now time.Duration) {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -124,9 +123,7 @@ func (r *Replica) finishRowStream(source *rowSource, end []byte, sourceIndex uin
 	r.context.Metrics.Add(metrics.SnapshotBlockReused, uint64(source.importer.CountReusedBlocks()))
 	source.part.Keys.Upper, source.importer = end, nil
 	r.recordCopiedPart(source.part, sourceIndex)
-	if c := &r.receiver.checker; !slices.Contains(c.sources, f.request.To) {
-		c.sources = append(c.sources, f.request.To)
-	}
+	r.receiver.checker.observeStream(f.request.To)
 	if !f.isActive() {
 		return
 	}

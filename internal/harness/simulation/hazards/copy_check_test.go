@@ -130,23 +130,49 @@ func TestNewReplicaGetsTheRowsThatItsSenderOmits(t *testing.T) {
 	s.requireNothingToRepair()
 }
 
-// v0.1.1 responds to the probe, whose generation is the highest, as to a request with generation 0.
-func TestCopyGetsTheOmittedRowsFromAReferenceOfV011(t *testing.T) {
-	s, lagging := startLaggingScript(t)
-	s.commitBatch(makeTransfer(1)...)
+// hideCapabilityProbes makes each reference respond as v0.1.1, which ignores the generation of a probe.
+func (s *script) hideCapabilityProbes() {
 	probe, probeCount := binary.AppendUvarint(nil, math.MaxUint64), 0
-	s.editCopiedRows(omitKeyspace(rowcodec.KeyspaceVersion))
 	s.editMessages(func(body wire.Message) {
 		if message, isVerification := body.(*wire.Verification); isVerification && bytes.HasPrefix(message.Payload[1:], probe) {
 			message.Payload = bytes.Replace(message.Payload, probe, []byte{0}, 1)
 			probeCount++
 		}
 	})
+	s.Cleanup(func() { requireEqual(s, "has_probes", probeCount > 0, true) })
+}
+
+func TestCopyGetsTheOmittedRowsFromAReferenceOfV011(t *testing.T) {
+	s, lagging := startLaggingScript(t)
+	s.commitBatch(makeTransfer(1)...)
+	s.editCopiedRows(omitKeyspace(rowcodec.KeyspaceVersion))
+	s.hideCapabilityProbes()
 	s.restartHosts(lagging)
 	s.awaitClosedRowGaps(lagging)
-	requireEqual(s, "has_probes", probeCount > 0, true)
 	s.requireFilledReplica(lagging)
 	s.requireBalances(99, 101)
+}
+
+// The group always has a lock that is older than its latest entry by 100 ms or more.
+func TestCopyFromV011EndsBesideOpenTransactions(t *testing.T) {
+	const holdTime, maxTransactionCount = 100 * time.Millisecond, 30
+	s, lagging := startLaggingScript(t)
+	s.hideCapabilityProbes()
+	var open []*transaction
+	for number := 0; s.countEvents("snapshot_installed") == 0 || s.inspectReplica(bob, lagging).HasRowGaps || number < 10; number++ {
+		requireBelow(s, "transaction_count", number, maxTransactionCount)
+		key := fmt.Sprintf("%s/open/%d", bob, number)
+		open = append(open, s.beginTransaction(s.coordinator, key).submitWrites(makePut(key, "1")))
+		s.runFor(holdTime)
+		if len(open) == 3 {
+			open[0].submitCommit().requireCommit()
+			open = open[1:]
+			lagging.Restart()
+		}
+	}
+	for _, transaction := range open {
+		transaction.submitCommit().requireCommit()
+	}
 }
 
 func TestCopyRefusesRowsThatAreOutOfOrderOrOutOfBounds(t *testing.T) {
