@@ -63,7 +63,7 @@ func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, del
 			return n.checkMessageVersion(envelope.Version)
 		}
 		target := n.findLoop(&envelope, kind)
-		if envelope.Group == kv.SystemGroupID && kind.IsForReplica() && n.hasMissedAbandonment(header) {
+		if kind.IsForReplica() && n.hasMissedAbandonment(header) {
 			target = nil
 		}
 		switch last := len(runs) - 1; {

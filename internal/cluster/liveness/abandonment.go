@@ -29,7 +29,7 @@ type abandonment struct {
 	isFenced             atomic.Bool
 	isAbandonmentDurable atomic.Bool
 	preparedUntil        time.Duration // control loop only
-	// abandonedAt is when this run learned of the abandonment, or zero if it had not set its clock. Control loop only.
+	// abandonedAt is when this run had first both learned of the abandonment and set its clock. Control loop only.
 	abandonedAt hlc.Timestamp
 	// isAcceptanceRequested is set once RequestAcceptance has returned true for the peer.
 	isAcceptanceRequested atomic.Bool
@@ -68,20 +68,29 @@ func (t *Tracker) AddAbandonment(node kv.NodeID) bool {
 		return false
 	}
 	t.abandonedNodes = append(slices.Clip(t.abandonedNodes), node)
-	p := t.getOrCreatePeer(node)
-	p.isFenced.Store(true)
+	t.getOrCreatePeer(node).isFenced.Store(true)
 	if t.synchronized.Load() {
-		p.abandonedAt = t.config.Clock.Peek()
+		t.updateAbandonmentHorizon()
 	}
 	return true
 }
 
-// GetAbandonmentTime returns a cluster time at which all of nodes were already abandoned.
-func (t *Tracker) GetAbandonmentTime(nodes []kv.NodeID) (latest hlc.Timestamp) {
-	for _, node := range nodes {
-		latest = max(latest, cmp.Or(t.getOrCreatePeer(node).abandonedAt, t.config.Clock.Peek()))
+// GetAbandonmentHorizon returns a timestamp above every commit that an abandonment may have lost, or zero.
+// Unlike the directory, it includes the abandonments that are not recorded yet. It is safe for any goroutine.
+func (t *Tracker) GetAbandonmentHorizon() hlc.Timestamp {
+	return hlc.Timestamp(t.abandonmentHorizon.Load())
+}
+
+// updateAbandonmentHorizon requires a clock that is set.
+func (t *Tracker) updateAbandonmentHorizon() {
+	horizon, recorded := t.directory.GetAbandonmentTime(), t.directory.ListAbandonedNodes()
+	for _, node := range t.abandonedNodes {
+		if p := t.getOrCreatePeer(node); !slices.Contains(recorded, node) {
+			p.abandonedAt = cmp.Or(p.abandonedAt, t.config.Clock.Peek())
+			horizon = max(horizon, p.abandonedAt)
+		}
 	}
-	return latest
+	t.abandonmentHorizon.Store(uint64(horizon))
 }
 
 // ConfirmAbandonment reports that the abandonment of node is durable.

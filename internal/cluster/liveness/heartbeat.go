@@ -90,6 +90,9 @@ func (t *Tracker) SetDirectory(d *directory.Directory) {
 		maxRetention = max(maxRetention, rule.Age)
 	}
 	t.stepDetector.setMaxRetention(maxRetention)
+	if t.synchronized.Load() {
+		t.updateAbandonmentHorizon()
+	}
 }
 
 // Tick sends heartbeats and ends expired promises. It returns its next due time.
@@ -348,5 +351,6 @@ func (t *Tracker) followWallClocks(now, slew time.Duration) {
 	if t.wallLead > wallTolerance {
 		t.config.Clock.LowerOffset(slew)
 	}
+	t.updateAbandonmentHorizon()
 	t.synchronized.Store(true)
 }

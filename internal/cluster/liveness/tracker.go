@@ -130,6 +130,7 @@ type Tracker struct {
 	restartingReplicaCount atomic.Int32
 	hasDroppedContacts     atomic.Bool
 	hasDeferredRollback    atomic.Bool
+	abandonmentHorizon     atomic.Uint64
 
 	schedule // control loop only
 	ancestry

@@ -7,11 +7,18 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
 // operatorDelay is how long a replica waits for a dead node before an operator acts.
 const operatorDelay = 10 * time.Second
+
+// abandonmentSpreadTime covers two of the heartbeats that every node exchanges with the system group.
+const abandonmentSpreadTime = 2 * time.Second
+
+// errDeletionsNeedFeed makes Run repeat the seed without deletions.
+var errDeletionsNeedFeed = errors.New("an abandonment would end the feed from which the history takes the deletions")
 
 // deadNodeWait is the wait of a group's replica on host for deadNode.
 type deadNodeWait struct {
@@ -39,6 +46,9 @@ func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 	})
 	if !errors.Is(err, ErrTimeout) {
 		return nil, err
+	}
+	if r.deletions != nil {
+		return nil, errDeletionsNeedFeed
 	}
 	for _, id := range deadNodes {
 		r.injector.faultCounts["node_abandoned"]++
@@ -72,7 +82,15 @@ func (r *run) abandonNodesThatTheDirectoryAwaits() error {
 	return nil
 }
 
+// precedesAbandonment reports whether failure is about a read from before all nodes knew of an abandonment.
+func (c *Cluster) precedesAbandonment(failure *parakvv1.Error) bool {
+	var timestamp hlc.Timestamp
+	_, err := fmt.Sscanf(failure.Message, "read_timestamp=%d", &timestamp)
+	return err == nil && timestamp < c.abandonmentKnownAt
+}
+
 func (h *Host) abandonNode(id kv.NodeID) {
+	h.cluster.abandonmentKnownAt = h.GetNode().ReadClusterTime().Add(abandonmentSpreadTime)
 	h.GetNode().AbandonNode(id, func(err error) { h.cluster.tracer.writeLine("%v abandoned node=%d error=%v", h, id, err) })
 }
 

@@ -125,7 +125,7 @@ func (c *client) checkErrorReason(failure *parakvv1.Error) {
 	case parakvv1.ErrorReason_ERROR_REASON_UNSPECIFIED, parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT, parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED:
 		c.cluster.recordFailure("a valid request failed: %v", failure)
 	case parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:
-		if !c.scenario.permitsExpiry() {
+		if !c.scenario.permitsExpiry() && !c.cluster.precedesAbandonment(failure) {
 			c.cluster.recordFailure("history expired within its retention period: %v", failure)
 		}
 	default:

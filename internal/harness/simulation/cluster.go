@@ -69,6 +69,8 @@ type Cluster struct {
 	metrics *metrics.Set
 	// highestClusterTime is the maximum of the samples of all nodes' clocks.
 	highestClusterTime hlc.Timestamp
+	// abandonmentKnownAt is zero until the operator has abandoned a node.
+	abandonmentKnownAt hlc.Timestamp
 	// storeIDs has the nodes that have started.
 	storeIDs map[kv.NodeID]uint64
 }

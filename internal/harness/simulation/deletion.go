@@ -71,7 +71,7 @@ type clockSample struct {
 // startDeletionOperator follows startFeedConsumers, and needs a feed of all keys without gaps.
 func (r *run) startDeletionOperator() {
 	random := newRandom(r.scenario.config.Seed, streamDeletions)
-	if r.scenario.feedMode != feedRetained || r.scenario.skewsAllClocks || random.sampleChance(0.3) {
+	if r.scenario.feedMode != feedRetained || r.scenario.skewsAllClocks || r.scenario.omitsDeletions || random.sampleChance(0.3) {
 		return
 	}
 	r.deletions = &deletionOperator{run: r, random: random, feed: r.feedConsumers[0].feed}

@@ -88,7 +88,7 @@ func (c *feedConsumer) handleFailure(failure *parakvv1.Error) {
 	switch failure.GetReason() {
 	case parakvv1.ErrorReason_ERROR_REASON_UNSPECIFIED, parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
 	case parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED:
-		if c.scenario.feedMode == feedRetained && !c.scenario.skewsAllClocks && hlc.Timestamp(c.feed.Through) >= c.cluster.getAbandonmentTime() {
+		if c.scenario.feedMode == feedRetained && !c.scenario.skewsAllClocks && hlc.Timestamp(c.feed.Through) >= c.cluster.abandonmentKnownAt {
 			c.cluster.recordFailure("the feed has a gap within its retention: %s", failure.Message)
 		}
 		c.workload.counts["feed_gap"]++
@@ -114,14 +114,4 @@ func (r *run) finishFeedConsumers() error {
 		r.workload.counts["feed_transaction"] += uint64(len(feed.Transactions))
 	}
 	return nil
-}
-
-// getAbandonmentTime returns the lowest position that no abandonment has ended, on any node.
-func (c *Cluster) getAbandonmentTime() (latest hlc.Timestamp) {
-	for _, host := range c.Hosts {
-		if n := host.GetNode(); n != nil {
-			latest = max(latest, n.GetDirectory().GetAbandonmentTime())
-		}
-	}
-	return latest
 }

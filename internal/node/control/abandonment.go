@@ -14,7 +14,7 @@ import (
 // acted. Their versions, and the IDs that those issued, must not get a second meaning.
 //
 //  1. A node logs or flushes a change before it acts on it, so its cache remembers the change.
-//  2. A replica of the system group drops the messages of a peer that knows more abandonments. No
+//  2. A replica drops the messages of a peer that knows more abandonments. No
 //     leader is therefore unaware of one on which its election relied.
 //  3. The leaseholder accepts only a change that records all abandonments that its node knows.
 //  4. If one of them may precede its election, it first adopts the latest version of every remaining
@@ -61,7 +61,7 @@ func (p *Placer) recordAbandonments(term uint64) bool {
 	}
 	p.isRecording = true
 	proposeRecord := func() {
-		historyID := directory.MakeHistoryID(p.loop.Liveness.GetAbandonmentTime(unrecorded), p.loop.Random.Uint64())
+		historyID := directory.MakeHistoryID(p.loop.Liveness.GetAbandonmentHorizon(), p.loop.Random.Uint64())
 		next := p.loop.Directory.RecordAbandonment(unrecorded, historyID)
 		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) { p.isRecording, p.nextRepairAt = false, p.loop.Now })
 	}

@@ -7,10 +7,10 @@ import (
 )
 
 // respondIfRetained sends the result of a read that depends on the versions at a
-// timestamp, unless those may have been collected. The horizon rises concurrently,
+// timestamp, unless those may have been collected, or lost in an abandonment. The horizon rises concurrently,
 // so this check follows the read.
 func (l *Leaseholder) respondIfRetained(r *request, at hlc.Timestamp, result wire.Message) {
-	horizon := l.state.GetHorizons().History
+	horizon := max(l.state.GetHorizons().History, l.Context.Liveness.GetAbandonmentHorizon())
 	if at < horizon {
 		l.Context.Metrics.Count(metrics.ReadExpired)
 		result = &wire.HistoryExpired{Timestamp: at, Horizon: horizon}

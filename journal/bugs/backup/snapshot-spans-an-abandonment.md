@@ -1,20 +1,14 @@
-# A backup could combine the rows from before and after an abandonment
+# A single backup that ran across an abandonment restored half of a transfer
 
-**Found by** the model that fixed the restores, looking for the mistake of [the feed](feed-continues-after-an-abandonment.md) elsewhere.
+**Found by** a model that wrote none of the code, testing the fix for continuous backups.
 
-## Symptom and cause
+**Symptom.** The backup read one account before the loss and the other after it, exited with 0, and restored a ledger that did not balance.
 
-An abandonment can lose a commit below a backup's timestamp. The files that were written before it have that commit, and the later ones
-lack it, so a backup that waited out the outage or was resumed could hold half of a transfer. It verified.
+**Cause.** The first fix ended only the positions of the feed. Reads at one timestamp still came from two histories.
 
-## Fix
+**Fix.** A leaseholder refuses a read below the time of an abandonment, also before the directory has it. Every replica, and no longer only
+those of the system group, drops the messages of a peer that knows more abandonments, so no leader is unaware of one.
 
-`GetRestore` reports the time of the last abandonment, and each part fails before it is recorded if that is above the snapshot.
+**Test.** `TestAbandonmentEndsTheEarlierSnapshots` failed before. The original script passes.
 
-## Test
-
-`TestBackupDoesNotContinueAcrossAnAbandonment`, whose second part succeeded before the fix.
-
-## Cost
-
-`backup --at` cannot reach back across an abandonment. Without the system group's majority, the check is only a warning.
+**Cost.** The history before an abandonment cannot be read.

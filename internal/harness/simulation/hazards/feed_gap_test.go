@@ -79,3 +79,19 @@ func TestAbandonmentEndsTheEarlierPositionsOfTheFeed(t *testing.T) {
 	g.endAbsence()
 	g.waitUntil("the abandoned node is rejected", g.absent.IsRejected)
 }
+
+func TestAbandonmentEndsTheEarlierSnapshots(t *testing.T) {
+	g := startWaitingGroup(t, bob, absences["crashed"])
+	before := g.readClusterTime()
+	offers := g.holdMessages(messages{class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult)})
+	g.abandonAbsentNode()
+	after := g.commitBatch(makeAdd(bob, 1))
+	g.submitGetAt(before, bob).requireError(reasonHistoryExpired)
+
+	offers.releaseMessages()
+	g.runFor(quietPeriod)
+	g.submitGetAt(before, bob).requireError(reasonHistoryExpired)
+	g.submitGetAt(after, bob).requireRows("bob=101")
+	g.endAbsence()
+	g.waitUntil("the abandoned node is rejected", g.absent.IsRejected)
+}
