@@ -60,7 +60,7 @@ func (r *reader) newExpiredError(expired *wire.HistoryExpired) *parakvv1.Error {
 		reason = parakvv1.ErrorReason_ERROR_REASON_HISTORY_EXPIRED
 	}
 	if abandonedAt := r.context.Liveness.GetAbandonmentHorizon(); expired.Timestamp < abandonedAt {
-		return parakvv1.NewError(reason, "read_timestamp=%d is below abandoned_at=%d, when an operator abandoned a node, so commits up to it may be lost; "+
+		return parakvv1.NewError(reason, "read_timestamp=%d precedes abandoned_at=%d, when an operator abandoned a node, so commits up to it may be lost; "+
 			"start again at a new timestamp", expired.Timestamp, abandonedAt)
 	}
 	return parakvv1.NewError(reason, "read_timestamp=%d is below history_horizon=%d: versions older than history_retention=%v were collected",
