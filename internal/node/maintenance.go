@@ -246,6 +246,11 @@ func newRestoreError(clusterRestoreID, requestRestoreID uint64) *parakvv1.Error 
 // GetClockStep is liveness.Tracker.GetClockStep. Any goroutine may call it.
 func (n *Node) GetClockStep() hlc.Step { return n.liveness.GetClockStep() }
 
+// GetStepHistory returns the steps of the cached directory, and the later ones of this run. Any goroutine may call it.
+func (n *Node) GetStepHistory() hlc.StepHistory {
+	return n.GetDirectory().GetClockSteps().Extend(n.liveness.GetStepHistory())
+}
+
 // DescribeHistoryHolds is Directory.DescribeHistoryHolds for the cached directory and the present.
 func (n *Node) DescribeHistoryHolds() (holdCount int, maxAge time.Duration) {
 	return n.GetDirectory().DescribeHistoryHolds(n.clock.Peek(), n.liveness.GetClockStep())

@@ -80,6 +80,9 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		LastRuleChangeTimestamp: uint64(lastRuleChange), PreviousRuleChangeTimestamp: uint64(previousRuleChange),
 		AbandonmentTimestamp: uint64(current.GetAbandonmentTime()),
 	}
+	for _, step := range d.node.GetStepHistory() {
+		response.StepHistory = append(response.StepHistory, describeStep(step))
+	}
 	if !current.IsRestoreProvisional() {
 		response.RestoreId, response.RestoredThrough = current.Maintenance.RestoreID, uint64(current.Maintenance.RestoredThrough)
 	}

@@ -340,8 +340,10 @@ type GetRestoreResponse struct {
 	PreviousRuleChangeTimestamp uint64 `protobuf:"varint,10,opt,name=previous_rule_change_timestamp,json=previousRuleChangeTimestamp,proto3" json:"previous_rule_change_timestamp,omitempty"`
 	// Above every commit that an abandonment of a node may have lost, or zero.
 	AbandonmentTimestamp uint64 `protobuf:"varint,11,opt,name=abandonment_timestamp,json=abandonmentTimestamp,proto3" json:"abandonment_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Steps of any size and age, in order. They may repeat clock_step.
+	StepHistory   []*ClockStep `protobuf:"bytes,12,rep,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -449,6 +451,13 @@ func (x *GetRestoreResponse) GetAbandonmentTimestamp() uint64 {
 		return x.AbandonmentTimestamp
 	}
 	return 0
+}
+
+func (x *GetRestoreResponse) GetStepHistory() []*ClockStep {
+	if x != nil {
+		return x.StepHistory
+	}
+	return nil
 }
 
 // A duration at or before end_timestamp that does not count as age.
@@ -897,7 +906,7 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\xa2\x04\n" +
+	"\x11GetRestoreRequest\"\xdb\x04\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
@@ -912,7 +921,8 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x1alast_rule_change_timestamp\x18\t \x01(\x04R\x17lastRuleChangeTimestamp\x12C\n" +
 	"\x1eprevious_rule_change_timestamp\x18\n" +
 	" \x01(\x04R\x1bpreviousRuleChangeTimestamp\x123\n" +
-	"\x15abandonment_timestamp\x18\v \x01(\x04R\x14abandonmentTimestamp\"e\n" +
+	"\x15abandonment_timestamp\x18\v \x01(\x04R\x14abandonmentTimestamp\x127\n" +
+	"\fstep_history\x18\f \x03(\v2\x14.parakv.v1.ClockStepR\vstepHistory\"e\n" +
 	"\tClockStep\x12#\n" +
 	"\rend_timestamp\x18\x01 \x01(\x04R\fendTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x02 \x01(\x04R\x14durationMicroseconds\"\x94\x02\n" +
@@ -988,23 +998,24 @@ var file_parakv_v1_bulk_proto_depIdxs = []int32{
 	1,  // 0: parakv.v1.ListRangesResponse.ranges:type_name -> parakv.v1.RangeStart
 	7,  // 1: parakv.v1.GetRestoreResponse.clock_step:type_name -> parakv.v1.ClockStep
 	7,  // 2: parakv.v1.GetRestoreResponse.restore_step:type_name -> parakv.v1.ClockStep
-	0,  // 3: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
-	3,  // 4: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
-	5,  // 5: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
-	8,  // 6: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
-	10, // 7: parakv.v1.Bulk.RecordRestoreParts:input_type -> parakv.v1.RecordRestorePartsRequest
-	12, // 8: parakv.v1.Bulk.AdvanceRestore:input_type -> parakv.v1.AdvanceRestoreRequest
-	2,  // 9: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
-	4,  // 10: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
-	6,  // 11: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
-	9,  // 12: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
-	11, // 13: parakv.v1.Bulk.RecordRestoreParts:output_type -> parakv.v1.RecordRestorePartsResponse
-	13, // 14: parakv.v1.Bulk.AdvanceRestore:output_type -> parakv.v1.AdvanceRestoreResponse
-	9,  // [9:15] is the sub-list for method output_type
-	3,  // [3:9] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	7,  // 3: parakv.v1.GetRestoreResponse.step_history:type_name -> parakv.v1.ClockStep
+	0,  // 4: parakv.v1.Bulk.ListRanges:input_type -> parakv.v1.ListRangesRequest
+	3,  // 5: parakv.v1.Bulk.HoldHistory:input_type -> parakv.v1.HoldHistoryRequest
+	5,  // 6: parakv.v1.Bulk.GetRestore:input_type -> parakv.v1.GetRestoreRequest
+	8,  // 7: parakv.v1.Bulk.SetRestore:input_type -> parakv.v1.SetRestoreRequest
+	10, // 8: parakv.v1.Bulk.RecordRestoreParts:input_type -> parakv.v1.RecordRestorePartsRequest
+	12, // 9: parakv.v1.Bulk.AdvanceRestore:input_type -> parakv.v1.AdvanceRestoreRequest
+	2,  // 10: parakv.v1.Bulk.ListRanges:output_type -> parakv.v1.ListRangesResponse
+	4,  // 11: parakv.v1.Bulk.HoldHistory:output_type -> parakv.v1.HoldHistoryResponse
+	6,  // 12: parakv.v1.Bulk.GetRestore:output_type -> parakv.v1.GetRestoreResponse
+	9,  // 13: parakv.v1.Bulk.SetRestore:output_type -> parakv.v1.SetRestoreResponse
+	11, // 14: parakv.v1.Bulk.RecordRestoreParts:output_type -> parakv.v1.RecordRestorePartsResponse
+	13, // 15: parakv.v1.Bulk.AdvanceRestore:output_type -> parakv.v1.AdvanceRestoreResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_parakv_v1_bulk_proto_init() }

@@ -25,6 +25,8 @@ const (
 type ClockSteps struct {
 	// Corrections are those of its wall clocks, in order.
 	Corrections []clockStep `json:"corrections"`
+	// History is the largest hlc.StepHistory that a node has reported. It also has small steps, but may lack a recent correction.
+	History []clockStep `json:"history"`
 	// Restore precedes the opening of a source that was itself restored.
 	Restore clockStep `json:"restore"`
 }
@@ -43,6 +45,13 @@ func (s clockStep) toStep() hlc.Step {
 	return hlc.Step{End: hlc.Timestamp(s.End), Duration: time.Duration(s.DurationMicroseconds) * time.Microsecond}
 }
 
+func toStepHistory(steps []clockStep) (history hlc.StepHistory) {
+	for _, step := range steps {
+		history = append(history, step.toStep())
+	}
+	return history
+}
+
 // AddClockSteps returns known with the steps of the reading, or known itself if that adds nothing.
 func (r *Reading) AddClockSteps(known *ClockSteps) *ClockSteps {
 	if r.state.ClusterTime == 0 {
@@ -50,10 +59,17 @@ func (r *Reading) AddClockSteps(known *ClockSteps) *ClockSteps {
 	}
 	next := &ClockSteps{Restore: makeClockStep(r.state.RestoreStep)}
 	if known != nil {
-		next.Corrections = slices.Clone(known.Corrections)
+		next.Corrections, next.History = slices.Clone(known.Corrections), known.History
+	}
+	var reported []clockStep
+	for _, step := range r.state.StepHistory {
+		reported = append(reported, makeClockStep(step))
+	}
+	if toStepHistory(reported).SumDurations() > toStepHistory(next.History).SumDurations() {
+		next.History = reported
 	}
 	next.addCorrection(makeClockStep(r.state.ClockStep), r.getMaxRetention())
-	if known != nil && known.Restore == next.Restore && slices.Equal(known.Corrections, next.Corrections) {
+	if known != nil && known.Restore == next.Restore && slices.Equal(known.Corrections, next.Corrections) && slices.Equal(known.History, next.History) {
 		return known
 	}
 	return next
@@ -76,15 +92,18 @@ func (s *ClockSteps) addCorrection(reported clockStep, maxRetention time.Duratio
 	}
 }
 
-// DiscountCorrections returns now without the time that corrections have skipped within the preceding duration.
+// DiscountCorrections returns now without the time that cluster time has skipped within the preceding duration.
 func (s *ClockSteps) DiscountCorrections(now client.Timestamp, duration time.Duration) client.Timestamp {
 	if s == nil {
 		return now
 	}
+	discounted := hlc.Timestamp(now)
 	for _, step := range slices.Backward(s.Corrections) {
-		now = client.Timestamp(step.toStep().DiscountTime(hlc.Timestamp(now), duration))
+		discounted = step.toStep().DiscountTime(discounted, duration)
 	}
-	return now
+	// Both lists may have the same step, so the larger discount counts, and not their sum.
+	skipped := hlc.Step{End: hlc.Timestamp(now), Duration: toStepHistory(s.History).SumSkippedTime(hlc.Timestamp(now), duration)}
+	return client.Timestamp(min(discounted, skipped.DiscountTime(hlc.Timestamp(now), duration)))
 }
 
 // ComputeAgeTimestamp returns parakvv1.SetRestoreRequest.AgeTimestamp for a restore to restoredThrough. configuration may be nil.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,8 +19,6 @@ import (
 )
 
 const (
-	// configurationReadTimeout is short, because the segments of a continuous backup wait for the reading.
-	configurationReadTimeout = 2 * time.Second
 	// configurationEditTimeout includes the wait until every group records its changes.
 	configurationEditTimeout = 10 * time.Second
 	// MaxClockSkew bounds the difference of two nodes' cluster times, unless one has yet to observe a clock step.
@@ -37,23 +36,28 @@ type Configuration struct {
 
 // ReadConfiguration needs the system group's majority. It reads state last, from a node whose clock has reached minClusterTime.
 func (c *Cluster) ReadConfiguration(ctx context.Context, minClusterTime client.Timestamp) (configuration Configuration, state *parakvv1.GetRestoreResponse, err error) {
-	attemptTimeout := configurationReadTimeout
-	err = c.callAnyConnection(ctx, nodeTimeout, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		attemptTimeout = nodeTimeout
-		configuration.Settings, err = parakvv1.NewClusterClient(connection).GetSettings(ctx, &parakvv1.GetSettingsRequest{})
+	var once sync.Once
+	err = c.callAnyConnectionWithHedges(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
+		readConfiguration, readState, err := readNodeConfiguration(ctx, connection, minClusterTime)
 		if err == nil {
-			configuration.Rules, err = listAllRules(ctx, connection)
-		}
-		if err == nil {
-			state, err = parakvv1.NewBulkClient(connection).GetRestore(ctx, &parakvv1.GetRestoreRequest{})
-		}
-		if clusterTime := client.Timestamp(state.GetClusterTime()); err == nil && clusterTime != 0 && minClusterTime.ToTime().Sub(clusterTime.ToTime()) > MaxClockSkew {
-			return status.Errorf(codes.Unavailable, "cluster_time=%d has not reached timestamp=%d", clusterTime, minClusterTime)
+			once.Do(func() { configuration, state = readConfiguration, readState })
 		}
 		return err
 	})
+	return configuration, state, err
+}
+
+func readNodeConfiguration(ctx context.Context, connection *grpc.ClientConn, minClusterTime client.Timestamp) (configuration Configuration, state *parakvv1.GetRestoreResponse, err error) {
+	configuration.Settings, err = parakvv1.NewClusterClient(connection).GetSettings(ctx, &parakvv1.GetSettingsRequest{})
+	if err == nil {
+		configuration.Rules, err = listAllRules(ctx, connection)
+	}
+	if err == nil {
+		state, err = parakvv1.NewBulkClient(connection).GetRestore(ctx, &parakvv1.GetRestoreRequest{})
+	}
+	if clusterTime := client.Timestamp(state.GetClusterTime()); err == nil && clusterTime != 0 && minClusterTime.ToTime().Sub(clusterTime.ToTime()) > MaxClockSkew {
+		err = status.Errorf(codes.Unavailable, "cluster_time=%d has not reached timestamp=%d", clusterTime, minClusterTime)
+	}
 	return configuration, state, err
 }
 

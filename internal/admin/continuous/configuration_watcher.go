@@ -16,10 +16,10 @@ import (
 const (
 	// maxUnconfirmedTime is how far segments keep the rules after the last reading, if no further one arrives within
 	// lastSegmentTimeout. The feed and the readings of a lost cluster end together, and its standby needs both commits and rules.
-	maxUnconfirmedTime = time.Second
+	maxUnconfirmedTime = 2 * time.Second
 	lastSegmentTimeout = 500 * time.Millisecond
 	// confirmationTimeout is how long a later segment waits for a reading, before the segments continue without expiry rules.
-	confirmationTimeout = 5 * time.Second
+	confirmationTimeout = 2 * time.Second
 )
 
 // configurationWatcher keeps rules A5 and A6 for one run. Its methods may be called from any goroutine.

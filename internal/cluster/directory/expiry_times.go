@@ -76,3 +76,14 @@ func (d *Directory) RecordExpiryCommand(predecessor *Directory, observedVersion 
 	d.putValue(lastRuleChangeSubject, last)
 	return nil
 }
+
+// DateUnknownRuleChange returns a successor in which the last change of the rules precedes now, or nil unless they have an undated one.
+func (d *Directory) DateUnknownRuleChange(now hlc.Timestamp) *Directory {
+	if last, _ := d.GetRuleChangeTimes(); last != 0 || len(d.ExpiryRules) == 0 {
+		return nil
+	}
+	next := d.MakeSuccessor()
+	next.putValue(previousRuleChangeSubject, 0)
+	next.putValue(lastRuleChangeSubject, now)
+	return next
+}

@@ -106,6 +106,10 @@ func (p *Placer) startRepairIfDue() {
 				return
 			}
 			p.revertUnconfirmedRestore()
+			// Otherwise no backup at an earlier timestamp would have the rules that a node of v0.1.1 has set.
+			if next := p.loop.Directory.DateUnknownRuleChange(p.loop.Clock.Peek()); next != nil {
+				p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})
+			}
 			if next := placement.ReplaceLostReplicas(p.loop.Directory, p.getHealth, p.latestLoadReport); next != nil {
 				p.loop.Logger.Warn("replacing the replicas of lost nodes", "directory_version", next.Version)
 				p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})

@@ -14,7 +14,11 @@ that was removed and set again, and keeps the rules of `--at` if they are older.
 the segments continue without rules.
 
 The first design dropped the rules at once when a reading failed. The feed and the readings of a lost region end together, so every promoted standby
-would have lacked its rules. The first second after the last reading therefore keeps them.
+would have lacked its rules. The first 2 s after the last reading therefore keep them.
+
+A tester of that fix found two faults in it. A reading waited for one silent node after another, so a paused zone stalled the recovery point for
+6 s and dropped the rules; readings are now hedged (`TestConfigurationIsReadBesideSilentNodes`). And rules that v0.1.1 had set were undated for good,
+so `--at` never had them; the system group's leaseholder now dates them (`TestUndatedRulesAreDatedByTheSystemGroup`).
 
 ## Test
 
@@ -23,5 +27,5 @@ would have lacked its rules. The first second after the last reading therefore k
 
 ## Cost
 
-One more reading per segment. A failed reading delays the recovery point once, by up to 5 s. A restore can have fewer rules than the source. A removal
-in the last second before the readings fail is not seen.
+One more reading per segment. A failed reading delays the recovery point once, by up to 2.5 s. A restore can have fewer rules than the source. A removal
+in the last 2 s before the readings fail is not seen.

@@ -18,6 +18,9 @@ Rejected: always counting from the opening needs no state, but doubles the life 
 new field in the directory needs a cluster version, and one in a manifest stops v0.1.1, so the value is an entry of `Directory.Commands`, and the
 steps are a separate object.
 
+The first version kept only steps above 2.8 s. Once the nodes discounted smaller ones, the backup had to store their history too (`TestSmallClockStepAddsNoAge`).
+Nodes of v0.1.1 still expire early, also after a rollback, which no later release can change; the command warns of one.
+
 ## Test
 
 `TestTimeBeforeTheRestoreAddsNoAge`, `TestClockStepOfTheSourceAddsNoAgeInEitherKindOfBackup` and `TestTimeBeforeTheOpeningAddsNoAgeToRestoredRows`.
