@@ -75,12 +75,17 @@ func countRetainedBytes(merger *Merger) (byteCount int) {
 	return byteCount
 }
 
-// runBudgetedFeed completes the reads in a random order. It returns the delivered changes, and the bytes that it has read.
-func runBudgetedFeed(t *testing.T, random *rand.Rand, history *changeHistory, feedCount int) (delivered []kv.Change, readBytes int) {
+func buildBudgetRoutes(t *testing.T) *directory.Directory {
 	routes, err := directory.Build(directory.Layout{
 		ClusterID: 1, Nodes: buildRoutes(t).Nodes, RangeCount: budgetGroupCount, GroupCount: budgetGroupCount, Settings: directory.Settings{ChangeRetention: time.Hour},
 	})
 	testcheck.RequireNoError(t, err)
+	return routes
+}
+
+// runBudgetedFeed completes the reads in a random order. It returns the delivered changes, and the bytes that it has read.
+func runBudgetedFeed(t *testing.T, random *rand.Rand, history *changeHistory, feedCount int) (delivered []kv.Change, readBytes int) {
+	routes := buildBudgetRoutes(t)
 	options := Options{Spans: kv.MakeSpanSet([]kv.Span{{}}), After: testPosition, Until: budgetUntil, PieceBytes: budgetPieceBytes, CountFeeds: func() int { return feedCount }}
 	merger, shareBytes := NewMerger(options, 0), min(nodePieceCount/feedCount, maxFeedPieceCount)*budgetPieceBytes
 	var reads []*Read

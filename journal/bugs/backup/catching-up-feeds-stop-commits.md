@@ -25,9 +25,19 @@ The same run then delivered 1.29 million rows beside 1,744 commits, with a longe
 
 ## Cost and limits
 
-Beside commits, the feeds together get a bounded share of a core per loop, so they catch up more slowly than without a
-charge. A read still passes the rows of its node's other groups, so its cost grows with the groups per node. The queued
-reads of a closed feed still run.
+Beside commits, the feeds together get a bounded share of a core per loop. A read still passes the rows of its node's
+other groups, so its cost grows with the groups per node. The queued reads of a closed feed still run.
+
+One feed showed no cost in three alternating runs of `parakv bench --rate 5000 --duration 20s --feed --feed-delay 10s`.
+Three nodes with the default groups and the load generator shared three cores of a busy machine.
+
+| Build | Catch-up, transfers/s | Lag p50, ms | Lag p99, ms | Commit p99, ms |
+|---|---|---|---|---|
+| Before | 42,780, 38,343, 34,939 | 80, 75, 74 | 178, 155, 159 | 45, 44, 55 |
+| After | 47,664, 42,935, 49,745 | 76, 79, 75 | 151, 163, 676 | 30, 41, 274 |
+
+The high p99 of the last run is not explained. At 10,000 transfers/s, those cores were overloaded: transfers timed out in
+3 of 6 runs before the fix, and in 2 of 6 after it. No run measured a feed on a large cluster or at 50,000 transfers/s.
 
 ## Test
 
