@@ -45,6 +45,9 @@ These steps were measured in turn, with the finders' scripts. *Statements* is sc
 
 The wrong guess was twice the same: a rule that frees a slot after a fixed time is a minimum rate of admission, and that exceeds the capacity when it matters.
 
+**Limits.** Scans of 2,000 rows take two round trips in a backlog. At 70% of their peak, the median was back 17 s after the pause. At 80% it stayed near 4 s, with up to 1.2% of failures
+from 1 s after the pause, and transfers at 20 to 31 ms. Scans in transactions have no slots, because they may hold locks. Those of 700 rows at 80% also took 17 s.
+
 **Not built.** A leaseholder could drop expired scans, but a scan carries no deadline, and the slots already bound its queue. Serving the newest scans first would restore the median
 sooner, but starves the clients of a closed loop.
 
@@ -56,3 +59,15 @@ sooner, but starves the clients of a closed loop.
 
 `TestLoadRecoversAfterAFault` runs four loads with a pause, a zone's kill, slow disks and a threefold burst. All 16 cases pass, the slowest after 9.3 s. At 17f167f2, three cases of puts fail.
 The simulation counts no CPU time, so it shows no collapse of scans or of transfers beside locking transactions. Their tests count rows, calls and aborts instead.
+
+## Correctness and the main job
+
+The seeds of the simulation reach neither queue. A build with thresholds of one conflict, one slot and no renewal age passed 200 seeds, in which 2,679 transactions and 10,600 scans waited.
+The unchanged build passed 300 others.
+
+Three alternating runs of `parakv bench --local --nodes 3 --share-cores --rate 0 --duration 8s --warmup 2s` on those 6 cores cannot resolve a cost below their noise. The new build also has other fixes.
+
+| Commit | Transfers/s | µs of CPU per transfer |
+|---|---|---|
+| 17f167f2 | 21,730; 25,756; 17,231 | 151, 148, 162 |
+| With the fixes | 25,869; 17,964; 15,809 | 141, 175, 175 |
