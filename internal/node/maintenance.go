@@ -246,6 +246,9 @@ func newRestoreError(clusterRestoreID, requestRestoreID uint64) *parakvv1.Error 
 // GetClockStep is liveness.Tracker.GetClockStep. Any goroutine may call it.
 func (n *Node) GetClockStep() hlc.Step { return n.liveness.GetClockStep() }
 
+// GetAbandonmentHorizon is liveness.Tracker.GetAbandonmentHorizon.
+func (n *Node) GetAbandonmentHorizon() hlc.Timestamp { return n.liveness.GetAbandonmentHorizon() }
+
 // GetStepHistory returns the steps of the cached directory, and the later ones of this run. Any goroutine may call it.
 func (n *Node) GetStepHistory() hlc.StepHistory {
 	return n.GetDirectory().GetClockSteps().Extend(n.liveness.GetStepHistory())

@@ -78,7 +78,7 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version, HistoryStart: uint64(current.Maintenance.HistoryStart),
 		ClusterTime: uint64(clusterTime), ClockStep: describeStep(d.node.GetClockStep()), RestoreStep: describeStep(current.GetRestoreStep()),
 		LastRuleChangeTimestamp: uint64(lastRuleChange), PreviousRuleChangeTimestamp: uint64(previousRuleChange),
-		AbandonmentTimestamp: uint64(current.GetAbandonmentTime()),
+		AbandonmentTimestamp: uint64(max(current.GetAbandonmentTime(), d.node.GetAbandonmentHorizon())),
 	}
 	for _, step := range d.node.GetStepHistory() {
 		response.StepHistory = append(response.StepHistory, describeStep(step))

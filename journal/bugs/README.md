@@ -377,6 +377,7 @@ The [design decisions](../README.md) have their own index.
 - [A resumed restore wrote beside another client's rows](backup/resumed-restore-writes-beside-foreign-rows.md)
 - [A superseded restore wrote into the opened cluster](backup/superseded-restore-writes-into-open-cluster.md)
 - [A writer could commit into a cluster that was closed for a restore](backup/writer-role-writes-during-restore.md)
+- [A standby could be promoted after an abandonment had lost its rows](backup/standby-survives-its-own-abandonment.md)
 - [A backup could combine the rows from before and after an abandonment](backup/snapshot-spans-an-abandonment.md)
 - [A restore expired the idempotency keys that its runbook relied on](backup/restore-counts-its-delay-as-age.md)
 - [A restore applied expiry rules that the source lacked at its timestamp](backup/restore-applies-rules-of-another-time.md)

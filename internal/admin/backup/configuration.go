@@ -74,9 +74,6 @@ func (c *Configuration) ApplyTo(ctx context.Context, cluster *bulk.Cluster, rest
 	if c == nil {
 		return nil
 	}
-	if state, err := cluster.GetRestoreState(ctx); err == nil && state.ClusterTime == 0 && len(c.ExpiryRules) > 0 {
-		cluster.ReportWarning(fmt.Errorf("a node runs v0.1.1 or earlier, which counts the time since the backup as age, so expiry_rules=[%s] may delete restored rows at once", c.DescribeRules()))
-	}
 	expected := bulk.Configuration{Settings: c.Settings}
 	for _, rule := range c.ExpiryRules {
 		expected.Rules = append(expected.Rules, &parakvv1.ExpiryRule{Prefix: rule.Prefix, AgeMicroseconds: uint64(rule.AgeMicroseconds)})

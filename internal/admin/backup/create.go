@@ -223,9 +223,6 @@ func (c *creation) writePart(ctx context.Context, part Part) error {
 	}
 	writer := &partWriter{creation: c, part: part}
 	err = writer.writeFiles(leased)
-	if err == nil {
-		err = c.checkNoAbandonment(leased)
-	}
 	// No renewal may follow the release by the last part.
 	hold.StopRenewals()
 	if err != nil {
@@ -241,22 +238,6 @@ func (c *creation) writePart(ctx context.Context, part Part) error {
 		c.cluster.ReportWarning(fmt.Errorf("unused files of an interrupted command remain: %w", err))
 	}
 	return nil
-}
-
-// checkNoAbandonment fails if the files may combine the rows from before and after a loss of commits.
-func (c *creation) checkNoAbandonment(ctx context.Context) error {
-	limited, cancel := context.WithTimeout(ctx, readingTimeout)
-	defer cancel()
-	state, err := c.cluster.GetRestoreState(limited)
-	if errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil {
-		// The rows of a cluster that is failing matter more.
-		c.cluster.ReportWarning(fmt.Errorf("the backup is inconsistent if a node was abandoned since it began, which cannot be checked: %w", err))
-		return nil
-	}
-	if abandonedAt := client.Timestamp(state.GetAbandonmentTimestamp()); abandonedAt > c.manifest.SnapshotTimestamp {
-		return fmt.Errorf("%w: snapshot_timestamp=%d precedes abandoned_at=%d, when the cluster may have lost commits", client.ErrHistoryExpired, c.manifest.SnapshotTimestamp, abandonedAt)
-	}
-	return err
 }
 
 func getLeaseName(part Part) string { return fmt.Sprintf("part-%d.lease", part.Number) }

@@ -103,6 +103,9 @@ func (s *Source) closeCluster(ctx context.Context, cluster *bulk.Cluster) (targe
 			target = targetEmpty
 		}
 	}
+	if err := bulk.CheckRestoreTarget(state); err != nil {
+		return 0, err
+	}
 	err = cluster.CloseForRestore(ctx, uint64(s.BackupID), s.SnapshotTimestamp, time.Since(scanStartedAt))
 	if err == nil {
 		return target, nil
@@ -184,10 +187,7 @@ func (s *Source) restoreIntoClosedCluster(ctx, watched context.Context, config b
 		err = s.Configuration.ApplyTo(watched, cluster, s.BackupID, nil)
 	}
 	if err == nil {
-		return nil, cluster.SendRestoreState(ctx, &parakvv1.SetRestoreRequest{
-			RestoreId: uint64(s.BackupID), MinClusterTime: uint64(snapshot.GetTimestamp()),
-			AgeTimestamp: s.clockSteps.ComputeAgeTimestamp(s.SnapshotTimestamp, s.Configuration),
-		})
+		return nil, cluster.FinishRestore(ctx, uint64(s.BackupID), snapshot.GetTimestamp(), s.clockSteps.ComputeAgeTimestamp(s.SnapshotTimestamp, s.Configuration))
 	}
 	if !s.part.isWhole() && ctx.Err() == nil {
 		// Two parts that finish together can both find all parts finished.

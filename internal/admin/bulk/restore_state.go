@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -21,6 +23,23 @@ func (c *Cluster) GetRestoreState(ctx context.Context) (state *parakvv1.GetResto
 		return err
 	})
 	return state, err
+}
+
+// CheckRestoreTarget fails if the cluster with state may have lost rows that a restore has written, but kept the record of its progress.
+func CheckRestoreTarget(state *parakvv1.GetRestoreResponse) error {
+	if abandonedAt := state.GetAbandonmentTimestamp(); abandonedAt != 0 {
+		return fmt.Errorf("a node of this cluster was abandoned at timestamp=%d, so it may lack rows that the restore has written; restore into a new cluster", abandonedAt)
+	}
+	return nil
+}
+
+// FinishRestore opens the cluster if it passes CheckRestoreTarget. The parameters are those of parakvv1.SetRestoreRequest.
+func (c *Cluster) FinishRestore(ctx context.Context, restoreID uint64, minClusterTime client.Timestamp, ageTimestamp uint64) error {
+	state, err := c.GetRestoreState(ctx)
+	if err := cmp.Or(err, CheckRestoreTarget(state)); err != nil {
+		return err
+	}
+	return c.SendRestoreState(ctx, &parakvv1.SetRestoreRequest{RestoreId: restoreID, MinClusterTime: uint64(minClusterTime), AgeTimestamp: ageTimestamp})
 }
 
 // SetRestore closes the cluster for a restore or opens it, and waits until the

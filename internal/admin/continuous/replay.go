@@ -49,7 +49,7 @@ type replay struct {
 // that call if another process changes the row meanwhile. If the row is absent then, prepare decides only whether the cluster may open.
 func runReplay(ctx context.Context, cluster *bulk.Cluster, backupID backup.ID, prepare func(context.Context, *replay) error) (RestoreResult, error) {
 	watched, stopWatching := cluster.WatchRestore(ctx, errEnded, func(state *parakvv1.GetRestoreResponse) bool {
-		return state != nil && backup.ID(state.RestoreId) != backupID
+		return state != nil && (backup.ID(state.RestoreId) != backupID || bulk.CheckRestoreTarget(state) != nil)
 	})
 	defer stopWatching()
 	admitted, err := backup.ConnectAsRestore(watched, cluster.Config, backupID)
@@ -61,7 +61,7 @@ func runReplay(ctx context.Context, cluster *bulk.Cluster, backupID backup.ID, p
 	state, stateErr := cluster.GetRestoreState(ctx)
 	switch {
 	case err != nil && (stateErr != nil || backup.ID(state.RestoreId) == backupID):
-		return RestoreResult{BackupID: backupID}, fmt.Errorf("%w; the cluster refuses clients until a restore or a promotion has finished", err)
+		return RestoreResult{BackupID: backupID}, fmt.Errorf("%w; the cluster refuses clients until a restore or a promotion has finished", cmp.Or(bulk.CheckRestoreTarget(state), err))
 	case stateErr != nil:
 		return RestoreResult{BackupID: backupID}, stateErr
 	case backup.ID(state.EndedRestoreId) != backupID || state.RestoredThrough == 0:
@@ -106,7 +106,7 @@ func (r *replay) runSteps(ctx context.Context, prepare func(context.Context, *re
 	if err != nil {
 		return err
 	}
-	return r.cluster.SetRestore(ctx, uint64(r.backupID), false, now)
+	return r.cluster.FinishRestore(ctx, uint64(r.backupID), now, 0)
 }
 
 // runStep fails with client.ErrConditionFailed if another process has changed the row.
