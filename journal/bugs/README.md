@@ -207,6 +207,9 @@ The [design decisions](../README.md) have their own index.
 - [A replica copy omitted rows beside large values](storage/copy-omits-rows-beside-large-values.md)
 - [A software error discarded an intact store](storage/software-error-discards-an-intact-store.md)
 - [A cached deletion hid a restored row](storage/cached-deletion-hides-a-restored-row.md)
+- [The merge of one key's history filled the disk](storage/merge-of-one-key-fills-the-disk.md)
+- [Garbage merges kept the old disks full during growth](storage/garbage-merges-keep-old-disks-full.md)
+- [Small tables without overlap were never merged](storage/small-tables-are-never-merged.md)
 
 ## Peer network
 

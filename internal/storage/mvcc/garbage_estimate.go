@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,7 +14,7 @@ const (
 	// Tables are dense if denseGarbageFraction of them is garbage, so the bytes that their
 	// merge writes are a small multiple of those that it frees. They are merged within
 	// denseMergeSeconds, but at a rate within the limits below. Other old versions wait for the merges
-	// that new rows cause, or for the sweep. Cleared spans and excised bytes are freed at minMergeBytesPerSecond.
+	// that new rows cause, or for the sweep. Sparse cleared spans are freed at minMergeBytesPerSecond.
 	denseGarbageFraction   = 0.25
 	denseMergeSeconds      = 120
 	minDenseBytesPerSecond = 8 << 20
@@ -21,7 +22,9 @@ const (
 	// A garbage row counts as at least minGarbageRowWeight of a mean one, because a small value may overwrite a large one.
 	minGarbageRowWeight = 0.6
 	// maxUnusedFraction of the store may be the excised parts of files that are still in use.
-	maxUnusedFraction = 0.125
+	maxUnusedFraction = 0.0625
+	// unusedPriority exceeds every fraction of garbage.
+	unusedPriority = 2
 )
 
 // garbageEstimate is the versions that merges could drop now.
@@ -115,15 +118,19 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, summari
 			}
 		}
 	}
-	highestFraction, versions := 0.0, layout.sections[lowerSection]
+	highestFraction, versions, oversized := 0.0, layout.sections[lowerSection], s.merger.oversized.listKeys()
 	for index := versions.start; index < versions.end; index++ {
 		interval := intervals[index]
-		if byteCount := layout.intervals[index].countBytes(); byteCount > 0 {
+		if byteCount := layout.intervals[index].countBytes(); byteCount > 0 && !layout.isWithinOversizedKey(oversized, index, index+1) {
 			fraction := min(interval.getDueFraction()+(interval.unusedBytes+clearedBytes[index])/byteCount, 1)
 			if estimate.byteCount += fraction * byteCount; fraction >= denseGarbageFraction {
 				estimate.denseBytes += byteCount
 			}
 			estimate.hasRemovedRows = estimate.hasRemovedRows || interval.unusedBytes+clearedBytes[index] > 0
+			if interval.unusedBytes > 0 {
+				// Only merges in key order finish the files. Any other would split more of them.
+				fraction, estimate.denseBytes = unusedPriority, max(estimate.denseBytes, byteCount)
+			}
 			if fraction > highestFraction {
 				highestFraction, estimate.densestIndex = fraction, index
 			}
@@ -132,29 +139,30 @@ func (s *Store) estimateGarbageFrom(firstTier tier, layout *tableLayout, summari
 	return estimate
 }
 
-// measureUnusedBytes returns the excised bytes of the files that are mostly excised, if they
-// exceed maxUnusedFraction. It omits a tier with merges due, whose cursor removes such files.
+// measureUnusedBytes returns the excised bytes of each file with versions, if their sum exceeds maxUnusedFraction
+// beyond what the cursors account for: a tier with merges due has partly passed one table of each sorted run.
 func (s *Store) measureUnusedBytes(layout *tableLayout, summaries tableSummaries) map[string]float64 {
-	var isResting [tierCount]bool
+	excessBytes, versions := -maxUnusedFraction*float64(layout.byteCount), layout.sections[lowerSection]
 	for source := range tierCount {
-		isResting[source] = s.getMergeDebt(layout, getVersionSection(source)) == 0
+		if index := getVersionSection(source); s.getMergeDebt(layout, index) > 0 {
+			excessBytes -= float64(layout.sections[index].depth * s.tableBytes)
+		}
 	}
-	usedBytes, unusedBytes := map[string]float64{}, map[string]float64{}
+	unusedBytes := map[string]float64{}
 	for _, table := range layout.tables {
-		if table.isVirtual && isResting[table.tier] {
-			usedBytes[table.fileName] += float64(table.byteCount)
+		if table.isVirtual && table.end > versions.start && table.start < versions.end {
+			if _, isKnown := unusedBytes[table.fileName]; !isKnown {
+				unusedBytes[table.fileName] = float64(summaries[table.fileName].fileBytes)
+				excessBytes += unusedBytes[table.fileName]
+			}
+			unusedBytes[table.fileName] -= float64(table.byteCount)
+			excessBytes -= float64(table.byteCount)
 		}
 	}
-	var totalBytes uint64
-	for fileName, byteCount := range usedBytes {
-		if fileBytes := float64(summaries[fileName].fileBytes); byteCount < fileBytes/2 {
-			unusedBytes[fileName] = fileBytes - byteCount
-			totalBytes += uint64(fileBytes - byteCount)
-		}
-	}
-	if float64(totalBytes) <= maxUnusedFraction*float64(layout.byteCount) {
+	if excessBytes <= 0 {
 		return nil
 	}
+	maps.DeleteFunc(unusedBytes, func(_ string, byteCount float64) bool { return byteCount <= 0 })
 	return unusedBytes
 }
 

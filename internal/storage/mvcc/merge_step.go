@@ -27,6 +27,8 @@ type mergeStep struct {
 	concurrentCount int
 	// tableBytes is below that of the Store on a nearly full disk.
 	tableBytes int
+	// marginBytes is the free space that the merge of a long history leaves.
+	marginBytes int
 	// These three are replaced whenever the step takes the ingestion lock.
 	inputs         *tableSet
 	inputSummaries tableSummaries
@@ -53,6 +55,10 @@ func (s *Store) newMergeStep(source, target tier) *mergeStep {
 // MergeBounds merges from the start of keys until it has written one table or a flush
 // is waiting. It returns the prefix at which it ended.
 func (m *mergeStep) mergeBounds(keys rowcodec.Bounds) (end []byte, err error) {
+	if keys = m.excludeOversizedKeys(m.source, keys); keys.IsEmpty() {
+		m.merger.hasSkippedKey.Store(true)
+		return keys.Upper, nil
+	}
 	m.ingestion = m.ingestionLocks.selectLock(m.source, keys)
 	m.ingestion.lock()
 	defer m.ingestion.unlock()
@@ -84,27 +90,6 @@ func (m *mergeStep) pinInputs() {
 }
 
 func (m *mergeStep) unpinInputs() { m.inputs.unpinTables() }
-
-// mergeLongHistory merges head and the rest of the prefix in which head ends. An excise
-// cannot end within a prefix, and a flush cannot wait for millions of versions. New
-// versions sort first, so the rest is written without the lock, and then head again.
-func (m *mergeStep) mergeLongHistory(head rowcodec.Bounds) (end []byte, err error) {
-	tail := rowcodec.Bounds{Lower: head.Upper, Upper: rowcodec.MakePrefixSuccessor(rowcodec.GetPrefix(head.Upper))}
-	if err := m.discardOutputs(); err != nil {
-		return nil, err
-	}
-	if !m.ingestion.runUnlocked(tail, func() { _, err = m.writeRows(tail, false) }) {
-		return head.Lower, err
-	}
-	m.unpinInputs()
-	m.pinInputs()
-	// Dropping a deletion from head would expose the older versions in tail.
-	m.filter.retainedPrefix = rowcodec.GetPrefix(tail.Lower)
-	if err == nil {
-		_, err = m.writeRows(head, false)
-	}
-	return tail.Upper, err
-}
 
 // writeRows adds the rows of keys to outputs, and returns the first key that it omitted.
 // With mayStop that can be a prefix within keys, or a row of a prefix that fills a table.
@@ -196,7 +181,7 @@ func (m *mergeStep) countReadBytes(byteCount int) error {
 		return nil
 	}
 	if m.isSpaceUrgent.Load() {
-		if m.tableBytes = m.limitTableBytes(); m.lacksSpaceForOutput(m.unpacedBytes) {
+		if m.tableBytes = m.limitTableBytes(); m.lacksSpaceForOutput(m.unpacedBytes + m.marginBytes) {
 			m.merger.isOutOfSpace.Store(true)
 			return errCanceled
 		}

@@ -25,6 +25,9 @@ type merger struct {
 	deletionMutex sync.Mutex
 	// isOutOfSpace is set if the latest merge discarded an output that would not fit the disk.
 	isOutOfSpace atomic.Bool
+	oversized    oversizedKeys
+	// hasSkippedKey is set if a merge of the latest round began at an oversized key.
+	hasSkippedKey atomic.Bool
 
 	// durableHorizons is the value of mergedHorizonsKey. Store.installMutex guards it.
 	durableHorizons Horizons
@@ -37,7 +40,9 @@ type merger struct {
 	// credits are the bytes by which each source is behind its share of the merges.
 	credits                [sourceCount]float64
 	garbageRate, sweepRate float64
-	sweep                  sweepState
+	// isSuspended is set for a source that has reached an oversized key, until the next request for merges.
+	isSuspended [sourceCount]bool
+	sweep       sweepState
 	// pacers has one element for each merge of a round.
 	pacers [maxConcurrentMergeCount]bytePacer
 	// clearedSpanBytes caches the sizes that estimateClearedBytes has read.
@@ -54,6 +59,9 @@ func (s *Store) requestMerges() {
 }
 
 func (s *Store) mergeWhileDue() {
+	s.merger.mutex.Lock()
+	clear(s.merger.isSuspended[:])
+	s.merger.mutex.Unlock()
 	for hasMerged := !s.hasLostRows; hasMerged && s.latch.GetContext().Err() == nil; {
 		var err error
 		hasMerged, err = s.mergeOnce()
@@ -69,6 +77,9 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 	layout, plan := s.getLayout(), s.getCollectionPlan()
 	if expired := s.findExpiredBounds(layout); expired.Lower != nil {
 		return true, s.removeExpiredRows(expired)
+	}
+	if err := s.updateOversizedKeys(plan); err != nil {
+		return false, err
 	}
 	garbage, err := s.estimateGarbage(layout, plan)
 	if err != nil {
@@ -89,6 +100,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 		return false, nil
 	}
 	m.isOutOfSpace.Store(false)
+	m.hasSkippedKey.Store(false)
 	var readBytes [sourceCount]int
 	sources := m.rankSources(rates)
 	switch sources[0] {
@@ -109,15 +121,20 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 			m.credits[index] += costBytes * rate / totalRate
 		}
 		m.credits[source] -= costBytes
+		m.isSuspended[source] = m.hasSkippedKey.Load() && readBytes[source] == 0
 	}
 	return !m.isOutOfSpace.Load(), err
 }
 
 func (s *Store) listMergeRates(layout *tableLayout) (rates [sourceCount]float64, totalRate float64) {
 	rates[garbageSource], rates[sweepSource] = s.merger.garbageRate, s.merger.sweepRate
-	totalRate = rates[garbageSource] + rates[sweepSource]
 	for index := range sectionCount {
 		rates[index] = s.getMergeRate(layout, index)
+	}
+	for index := range rates {
+		if s.merger.isSuspended[index] {
+			rates[index] = 0
+		}
 		totalRate += rates[index]
 	}
 	return rates, totalRate

@@ -37,6 +37,9 @@ type sweepStep struct {
 	table *layoutTable
 	// removesFile selects the second step for table, and not the first.
 	removesFile bool
+	// smallTableKeys replaces table in a step that only lowers the number of tables (small_tables.go).
+	smallTableKeys rowcodec.Bounds
+	smallTableTier tier
 }
 
 func (s *sweepState) updateFiles(layout *tableLayout, horizon hlc.Timestamp) {
@@ -67,7 +70,10 @@ func (s *Store) selectSweepStep(layout *tableLayout, plan *collectionPlan) (step
 	}
 	horizon, versions, isUpperTierBusy := plan.horizons.History, layout.sections[lowerSection], s.isUpperTierBusy(layout)
 	s.merger.sweep.updateFiles(layout, horizon)
-	earliest := hlc.MaxTimestamp
+	if step = s.selectSmallTables(layout, summaries); step.smallTableKeys.Lower != nil {
+		return step, nil
+	}
+	earliest, oversized := hlc.MaxTimestamp, s.merger.oversized.listKeys()
 	for index := range layout.tables {
 		table := &layout.tables[index]
 		dueAt, removesFile := s.merger.sweep.dueTimestamps[table.fileName]
@@ -78,7 +84,7 @@ func (s *Store) selectSweepStep(layout *tableLayout, plan *collectionPlan) (step
 			continue
 		}
 		isLeftToCursor := table.tier == upperTier && isUpperTierBusy && horizon.Sub(dueAt) < busyUpperTierDelay
-		if dueAt < earliest && !isLeftToCursor {
+		if dueAt < earliest && !isLeftToCursor && !layout.isWithinOversizedKey(oversized, table.start, table.end) {
 			earliest, step = dueAt, sweepStep{table: table, removesFile: removesFile}
 		}
 	}
@@ -86,7 +92,7 @@ func (s *Store) selectSweepStep(layout *tableLayout, plan *collectionPlan) (step
 }
 
 func (step sweepStep) getMergeRate(layout *tableLayout) float64 {
-	if step.table == nil {
+	if step.table == nil && step.smallTableKeys.Lower == nil {
 		return 0
 	}
 	return max(float64(layout.byteCount)/maxSweepPassDuration.Seconds(), minMergeBytesPerSecond)
@@ -95,6 +101,9 @@ func (step sweepStep) getMergeRate(layout *tableLayout) float64 {
 // runSweepStep merges about one table from the first key of step.table on.
 func (s *Store) runSweepStep(layout *tableLayout, step sweepStep) (readBytes int, err error) {
 	table := step.table
+	if table == nil {
+		return s.mergeInPlace(step.smallTableTier, step.smallTableKeys)
+	}
 	if !step.removesFile {
 		return s.mergeAllTiers(layout, max(table.start, layout.sections[lowerSection].start), min(table.tier, firstMiddleTier))
 	}
@@ -108,7 +117,11 @@ func (s *Store) runSweepStep(layout *tableLayout, step sweepStep) (readBytes int
 	if rowcodec.Keyspace(keys.Lower[0]) == rowcodec.KeyspaceVersion && table.tier == lowerTier {
 		keys = keys.Intersect(s.findPartition(keys.Lower))
 	}
-	merge := s.newMergeStep(table.tier, table.tier)
+	return s.mergeInPlace(table.tier, keys)
+}
+
+func (s *Store) mergeInPlace(source tier, keys rowcodec.Bounds) (readBytes int, err error) {
+	merge := s.newMergeStep(source, source)
 	_, err = merge.mergeBounds(keys)
 	return int(merge.readBytes), err
 }
