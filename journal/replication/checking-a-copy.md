@@ -29,4 +29,11 @@ A model that wrote none of the code found that. The threshold now stays fixed af
 
 And the state in a response was taken for that of its page. It is read afterwards, so in 1 of 256 seeds a replica seemed to lack the rows of an entry that it had applied in between.
 
+That model also found two defects that need a group with a difference:
+
+| Defect | Fix | Test |
+|---|---|---|
+| A copy took every old row that only its reference had, and so spread a missed deletion to all replicas | It takes such a row only from its last reference, and never one below its own complete timestamp | `TestCopyTakesNoRowWhoseDeletionItsReferenceHasMissed` |
+| Two copies waited for the operator, who could decide nothing after the loss of the third voter | `parakv verify` compares two such copies alone, and keeps the verdict | `TestOperatorDecidesBetweenTwoUncheckedCopiesWithoutTheThirdVoter` |
+
 A row that a sender invents, with a valid key in order, keeps the copy from serving. But a pass then takes it for a fact that the others lack.

@@ -185,12 +185,13 @@ func (s *copyStep) compareRows() {
 	s.readPages(mvcc.PageRequest{End: s.listingEnd, MaxBytes: listingPageBytes, ListsRows: true}, func(window mvcc.Window, own, reference *mvcc.Page, end []byte) {
 		ownState, referenceState := &s.responses[copyIndex].state, &s.responses[referenceIndex].state
 		listings := []listing{
-			copyIndex:      {node: s.Copy.Node(), rows: own.Rows},
+			copyIndex:      {node: s.Copy.Node(), rows: own.Rows, deletionHorizon: ownState.Horizons.Deletion},
 			referenceIndex: {node: s.Reference.Node(), rows: reference.Rows, deletionHorizon: referenceState.Horizons.Deletion},
 		}
-		if referenceState.HasRowGaps {
-			// The reference may have kept deleted rows, so one that the copy lacks is no proof of an omission.
-			listings[copyIndex].deletionHorizon = ownState.Horizons.Deletion
+		// An old row that only the reference has was omitted by a stream, or the reference has missed its deletion. It counts
+		// as omitted once the other reference has differed too, unless the copy had it before or the reference is unchecked.
+		if s.IsLastResort && !referenceState.HasRowGaps {
+			listings[copyIndex].deletionHorizon = min(ownState.Horizons.Deletion, s.Since)
 		}
 		plan := planRepair(window, end, listings, Resolution{})
 		complete := min(ownState.Complete, referenceState.Complete)

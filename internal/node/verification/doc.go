@@ -25,6 +25,8 @@
 //     the rows that it lacks. One that the voter lacks is a difference only below both complete timestamps.
 //   - V8. It changes no row of the voter. Any other difference becomes the group's verdict.
 //
+// Two copies that differ from each other need the operator even if the third voter is lost. Only then does a pass leave out a voter.
+//
 // # Routes
 //
 // A route check (routes.go) compares the directory with the spans that each leaseholder owns, and

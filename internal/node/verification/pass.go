@@ -30,6 +30,9 @@ type passConfig struct {
 	observeGeneration func(kv.HandoverID) bool
 	// isCancelled, if set, makes the pass stall.
 	isCancelled func() bool
+	// silentNode, if set, is left out. The pass then compares the other voters only if none of
+	// them can serve, because no voter can be replaced meanwhile. It always ends with an obstacle.
+	silentNode kv.NodeID
 	// onEnd is called when the pass has finished, or has stalled with pass.obstacle.
 	onEnd func(*pass)
 }
@@ -62,13 +65,20 @@ type pass struct {
 }
 
 func (v *Verifier) newPass(group kv.GroupID, config passConfig) *pass {
-	p := &pass{passConfig: config, verifier: v, group: group, voters: makeVoterSet(v.listReplicas(group))}
+	p := &pass{passConfig: config, verifier: v, group: group}
+	p.voters = p.selectVoters(v.listReplicas(group))
 	p.resetCursor()
 	return p
 }
 
 func (v *Verifier) listReplicas(group kv.GroupID) []kv.ReplicaID {
 	return slices.Sorted(slices.Values(v.loop.Directory.Groups[group].Replicas))
+}
+
+func (p *pass) selectVoters(ids []kv.ReplicaID) voterSet {
+	voters := makeVoterSet(slices.DeleteFunc(slices.Clone(ids), func(id kv.ReplicaID) bool { return id.Node() == p.silentNode }))
+	voters.lacksLeaseholder = p.silentNode != 0
+	return voters
 }
 
 func (p *pass) resetCursor() {
@@ -93,7 +103,7 @@ func (p *pass) startNextStep() {
 	case p.isCancelled != nil && p.isCancelled():
 		p.endPass("the verification was cancelled")
 	case p.voters.describeObstacle() != "":
-		p.callVoters(func(int) request { return request{} }, p.awaitComparableState)
+		p.callVoters(func(int) request { return request{generation: capabilityProbe} }, p.awaitComparableState)
 	case bytes.Equal(p.cursor, p.end):
 		p.finishPass()
 	case p.observeGeneration != nil && !p.observeGeneration(p.voters.getGeneration()):
@@ -107,9 +117,13 @@ func (p *pass) startNextStep() {
 }
 
 func (p *pass) awaitComparableState() {
-	if obstacle := p.voters.describeObstacle(); obstacle != "" {
+	hasBegun := !bytes.Equal(p.cursor, mvcc.StartOfRows)
+	switch obstacle := p.voters.describeObstacle(); {
+	case p.silentNode != 0 && !hasBegun && slices.ContainsFunc(p.voters.responses, func(r *response) bool { return !r.state.HasRowGaps }):
+		p.endPass(describeSilentNode(p.silentNode))
+	case obstacle != "":
 		p.retryStep(obstacle)
-	} else {
+	default:
 		p.startNextStep()
 	}
 }
@@ -154,7 +168,7 @@ func (p *pass) observeResponses() string {
 	if len(latest) == 0 {
 		latest = p.verifier.listReplicas(p.group)
 	}
-	if next := makeVoterSet(latest); len(latest) > 0 && !slices.Equal(next.ids, p.voters.ids) {
+	if next := p.selectVoters(latest); len(next.ids) > 0 && !slices.Equal(next.ids, p.voters.ids) {
 		p.voters = next
 		p.resetCursor()
 		return "the voters have changed"
@@ -183,8 +197,11 @@ func (p *pass) observeResponses() string {
 func (p *pass) readPages(page mvcc.PageRequest, onRead func(window mvcc.Window, pages []*mvcc.Page, end []byte)) {
 	page.Window, page.LastDeadline = p.voters.makeWindow(), p.startedAt
 	page.Start, page.End = page.AlignKey(p.cursor), page.AlignKey(page.End)
-	generation := p.voters.getGeneration()
-	p.callVoters(func(int) request { return request{generation: generation, page: &page} }, func() {
+	pageRequest := request{generation: p.voters.getGeneration(), page: &page}
+	if p.voters.lacksLeaseholder {
+		pageRequest.copyCheck = &copyCheckRequest{} // Each voter has reported row gaps, so none runs v0.1.1.
+	}
+	p.callVoters(func(int) request { return pageRequest }, func() {
 		var pages []*mvcc.Page
 		for _, r := range p.voters.responses {
 			pages = append(pages, r.page)
@@ -285,6 +302,10 @@ func (p *pass) finishPass() {
 }
 
 func (p *pass) sendFinalVerdict() {
+	if p.silentNode != 0 {
+		p.endPass(describeSilentNode(p.silentNode)) // That node may still differ.
+		return
+	}
 	final := replica.Verdict{ObservedAt: p.verdict.ObservedAt + 1, HasDifference: p.result.UnresolvedRowCount > 0, IsFinal: true}
 	p.callVoters(func(int) request { return request{verdict: &final} }, func() {
 		if p.verdict.HasDifference {

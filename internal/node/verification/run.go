@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -39,7 +40,7 @@ type Run struct {
 	passes        []*pass
 	// isVerified has every group that got a pass, and is false until that has finished.
 	isVerified map[kv.GroupID]bool
-	// silentNodes have stalled a pass, so their other groups are not attempted.
+	// silentNodes have stalled a pass, so later passes leave them out.
 	silentNodes []kv.NodeID
 }
 
@@ -156,14 +157,15 @@ func (r *Run) startPasses() {
 	}
 	r.pendingGroups = slices.DeleteFunc(r.pendingGroups, func(group kv.GroupID) bool {
 		d := r.verifier.loop.Directory
-		if index := slices.IndexFunc(r.silentNodes, func(node kv.NodeID) bool { return d.Groups[group].FindReplica(node) != 0 }); index >= 0 {
-			r.addGroupObstacle(group, describeSilentNode(r.silentNodes[index]))
+		silentNodes := slices.DeleteFunc(slices.Clone(r.silentNodes), func(node kv.NodeID) bool { return d.Groups[group].FindReplica(node) == 0 })
+		if len(silentNodes) > 1 {
+			r.addGroupObstacle(group, describeSilentNode(silentNodes[0]))
 			return true
 		}
 		if slices.ContainsFunc(d.Groups[group].Replicas, func(id kv.ReplicaID) bool { return isBusy[id.Node()] }) {
 			return false
 		}
-		p := r.newPass(group)
+		p := r.newPass(group, cmp.Or(silentNodes...))
 		markBusy(p)
 		r.passes = append(r.passes, p)
 		r.verifier.loop.Post(p.resumePass)
@@ -180,11 +182,11 @@ func (r *Run) addGroupObstacle(group kv.GroupID, obstacle string) {
 }
 
 // newPass returns a pass that covers the keys which the group has during all its pages.
-func (r *Run) newPass(group kv.GroupID) *pass {
+func (r *Run) newPass(group kv.GroupID, silentNode kv.NodeID) *pass {
 	covered := []kv.Span{{}}
 	var coveredGeneration *kv.HandoverID
 	return r.verifier.newPass(group, passConfig{
-		resolution: r.resolution, isCancelled: r.isCancelled.Load,
+		resolution: r.resolution, silentNode: silentNode, isCancelled: r.isCancelled.Load,
 		observeGeneration: func(generation kv.HandoverID) bool {
 			d := r.verifier.loop.Directory
 			if coveredGeneration != nil && *coveredGeneration == generation {
@@ -204,17 +206,16 @@ func (r *Run) newPass(group kv.GroupID) *pass {
 func (r *Run) endPass(p *pass, covered []kv.Span) {
 	r.passes = slices.DeleteFunc(r.passes, func(other *pass) bool { return other == p })
 	r.report.addResult(p.result)
-	switch {
+	switch node := p.voters.findSilentNode(); {
 	case p.obstacle == "":
 		r.isVerified[p.group] = true
 		r.coveredSpans = append(r.coveredSpans, covered...)
 	case r.verifier.loop.Directory.Groups[p.group].IsRemoved():
 		delete(r.isVerified, p.group)
+	case p.obstacle == describeSilentNode(node) && !slices.Contains(r.silentNodes, node):
+		r.silentNodes, r.pendingGroups = append(r.silentNodes, node), append(r.pendingGroups, p.group)
 	default:
 		r.addGroupObstacle(p.group, p.obstacle)
-		if node := p.voters.findSilentNode(); p.obstacle == describeSilentNode(node) {
-			r.silentNodes = append(r.silentNodes, node)
-		}
 	}
 	r.startPasses()
 }

@@ -15,6 +15,8 @@ type voterSet struct {
 	ids []kv.ReplicaID
 	// responses has the latest response of each voter, or nil.
 	responses []*response
+	// lacksLeaseholder lets the window pass the locks, which nobody resolves, while the voters are at one index.
+	lacksLeaseholder bool
 }
 
 func makeVoterSet(ids []kv.ReplicaID) voterSet {
@@ -88,6 +90,11 @@ func (s *voterSet) makeWindow() mvcc.Window {
 	for _, r := range s.responses {
 		window.Floors = window.Floors.Merge(r.state.Horizons)
 		window.Ceiling = min(window.Ceiling, max(r.state.Complete, 1)-1)
+	}
+	for _, r := range s.responses {
+		if s.lacksLeaseholder && !slices.ContainsFunc(s.responses, func(other *response) bool { return other.state.AppliedIndex != r.state.AppliedIndex }) {
+			window.Ceiling = max(window.Ceiling, getCollectionLimit(&r.state))
+		}
 	}
 	window.Floors.History = min(window.Floors.History, window.Ceiling)
 	return window

@@ -37,7 +37,9 @@ type CopyCheck struct {
 	Since, Threshold hlc.Timestamp
 	// HasDifference is as in Verdict.
 	HasDifference bool
-	Timeout       time.Duration
+	// IsLastResort is set if the previous step has ended at a difference, or there is no other reference.
+	IsLastResort bool
+	Timeout      time.Duration
 }
 
 // CopyCheckStatus says why a step has ended.
@@ -71,6 +73,7 @@ type copyChecker struct {
 	isRunning bool
 	// failureCount counts the steps since the last one that advanced, and selects the next reference.
 	failureCount int
+	hasDiffered  bool
 	timeout      time.Duration
 	nextStepAt   time.Duration
 }
@@ -114,7 +117,8 @@ func (r *Replica) advanceCopyCheck() {
 		Group: r.group, Copy: r.id, Reference: references[c.failureCount%len(references)], Members: r.membership.listMembers(),
 		Generation: r.state.GetOwnership().GetGeneration(), Gaps: r.rowGaps.gaps,
 		Keys: pending[0].Keys, Since: pending[0].Complete, Threshold: c.threshold,
-		HasDifference: r.verification.HasDifference, Timeout: max(c.timeout, r.extendToRoundTrip(minCopyCheckTimeout)),
+		HasDifference: r.verification.HasDifference, IsLastResort: c.hasDiffered || len(references) == 1,
+		Timeout: max(c.timeout, r.extendToRoundTrip(minCopyCheckTimeout)),
 	}
 	// After a further gap, the streams bring the rows from this timestamp on.
 	part := copyprogress.Part{Keys: check.Keys, GapIndex: r.rowGaps.getLastIndex(), Complete: r.receiver.progress.GetLowestComplete()}
@@ -146,6 +150,7 @@ func (c *copyChecker) observeStream(source kv.ReplicaID) {
 
 func (c *copyChecker) observeStatus(status CopyCheckStatus, timeout, now time.Duration) {
 	c.failureCount++
+	c.hasDiffered = status == CopyCheckDiffered
 	switch status {
 	case CopyCheckAdvanced:
 		c.failureCount = 0

@@ -114,7 +114,15 @@ func RepairTables(options Options, cause error) (isRepaired bool, err error) {
 	options = options.applyDefaults()
 	repairer := newRepairer(options)
 	if damaged, isKnown := errors.AsType[*tablefs.TableError](cause); isKnown {
-		return repairer.RepairTable(damaged.Path)
+		isRepaired, err = repairer.RepairTable(damaged.Path)
+		switch {
+		case isRepaired || err != nil:
+			return isRepaired, err
+		case errors.Is(cause, tablefs.ErrTableSize):
+			return false, cause
+		default:
+			return false, repairer.ValidateTable(damaged.Path) // Its parity may be that of the same wrong content.
+		}
 	}
 	names, err := options.FS.List(options.Directory)
 	for _, name := range names {

@@ -9,6 +9,9 @@ Any other software error of that kind would have discarded the store of each rep
 
 **Fix.** Rows are marked as lost only if the check of a table fails. A store is quarantined without that only if Pebble cannot read its manifest (`ErrCorruptManifest`). After any other repeated failure, the node exits and keeps its data.
 
+The first version took a table that matched its parity for intact. A model that wrote none of the code replaced both files with another table's, and the node exited at each start.
+The table's size and its own checksums now count too (`TestTableThatMatchesOnlyAForeignParityIsDamaged`).
+
 **Tests.** `TestNodeKeepsItsIntactTablesAfterRepeatedCorruptionErrors` failed before, as did the cases with metadata of `TestExportKeepsItsRowsWhenLaterWritesReuseTheBuffer`.
 
 **Cost.** A disk that returns wrong bytes only now and then makes its node exit, instead of replacing itself.

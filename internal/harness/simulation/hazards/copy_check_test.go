@@ -228,9 +228,7 @@ func (s *script) restartMembersOfBob() {
 
 // startScriptWithOnlyCopy returns the one replica that has the row of openSavings. The group knows of the difference.
 func startScriptWithOnlyCopy(t *testing.T) (*script, *simulation.Host) {
-	config := smallLogs
-	config.Settings = directory.Settings{HistoryRetention: shortRetention, OutcomeRetention: shortRetention}
-	s := startScriptWith(t, config).openSavings()
+	s := startScriptWithCollection(t)
 	s.commitBatch(makePut("bob/temporary", "1"))
 	s.collectDeletion("bob/temporary")
 	leader, follower, complete := s.getInitialMembers(bob)
@@ -272,9 +270,7 @@ func TestKeyListDeletesNothingWhileTheGroupHasADifference(t *testing.T) {
 
 // Each catch-up would otherwise pass the loss on, through the key list of its source.
 func TestCatchUpFromAReplicaThatLacksARowRevealsTheDifference(t *testing.T) {
-	config := smallLogs
-	config.Settings = directory.Settings{HistoryRetention: shortRetention, OutcomeRetention: shortRetention}
-	s := startScriptWith(t, config).openSavings()
+	s := startScriptWithCollection(t)
 	leader, damaged, lagging := s.getInitialMembers(bob)
 	s.commitBatch(makePut("bob/temporary", "1"))
 	s.runFor(quietPeriod)
@@ -289,6 +285,101 @@ func TestCatchUpFromAReplicaThatLacksARowRevealsTheDifference(t *testing.T) {
 	s.runFor(quietPeriod)
 	s.requireVerification(savingsSpan, verification.KeepRows, 3, 0)
 	s.readFromEachReplica(func() { s.requireSuccess(s.checkSavings()) })
+}
+
+func startScriptWithCollection(t *testing.T) *script {
+	config := smallLogs
+	config.Settings = directory.Settings{HistoryRetention: shortRetention, OutcomeRetention: shortRetention}
+	return startScriptWith(t, config).openSavings()
+}
+
+// missCollectedDeletion stops lagging until it needs a copy, and the others have collected a deletion of key.
+func (s *script) missCollectedDeletion(lagging *simulation.Host, key string) {
+	s.Helper()
+	s.commitBatch(makePut(key, "1"))
+	s.commitBatch(makeTransfer(1)...)
+	s.runFor(quietPeriod)
+	killHosts(lagging)
+	s.fillGroup()
+	deletedAt := s.commitBatch(makeDelete(key))
+	for _, replica := range s.inspectReplicas(bob) {
+		s.waitUntil("the deletion is collected", func() bool { return replica.HasRowGaps || replica.Host.GetHorizons().Deletion >= deletedAt })
+	}
+}
+
+func TestCopyTakesNoRowWhoseDeletionItsReferenceHasMissed(t *testing.T) {
+	for name, isNewReplica := range map[string]bool{"catch-up": false, "new replica": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startScriptWithCollection(t)
+			createdAt := s.commitBatch(makePut(bobSavings, "0"))
+			s.collectDeletion(bobSavings)
+			leader, follower, receiver := s.getInitialMembers(bob)
+			// A catch-up copies from the follower, and a move from the replica that it replaces.
+			outdated := leader
+			if isNewReplica {
+				outdated, receiver = follower, s.observer
+				missDeletion(outdated, createdAt)
+				s.listReplica(receiver)
+			} else {
+				s.missCollectedDeletion(receiver, "bob/temporary")
+				missDeletion(outdated, createdAt)
+				s.restartHosts(receiver)
+			}
+			s.awaitClosedRowGaps(receiver)
+			s.requireEvent("digest_differed")
+			differences := s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1).Differences
+			requireEqual(s, "nodes", fmt.Sprint(differences[0].Nodes), fmt.Sprint([]kv.NodeID{outdated.GetID()}))
+			s.requireVerification(savingsSpan, verification.KeepDeletions, 1, 0)
+		})
+	}
+}
+
+func TestCopyGetsOmittedRowsBelowACollectedDeletion(t *testing.T) {
+	s := startScriptWithCollection(t)
+	s.cluster.HasInjectedDifference = true
+	s.commitBatch(makePut("bob/temporary", "1"))
+	s.collectDeletion("bob/temporary")
+	s.editCopiedRows(omitKeyspace(rowcodec.KeyspaceVersion))
+	s.listReplica(s.observer)
+	s.awaitClosedRowGaps(s.observer)
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 0)
+	s.awaitReplacement(bob, s.listMembersOfBob()[2].GetID())
+	s.transferLease(bob, s.observer)
+	s.requireSuccess(s.checkSavings())
+}
+
+func TestOperatorDecidesBetweenTwoUncheckedCopiesWithoutTheThirdVoter(t *testing.T) {
+	s, complete := startScriptWithOnlyCopy(t)
+	lost, other, _ := s.getInitialMembers(bob)
+	s.missCollectedDeletion(other, "bob/deleted/1")
+	s.restartHosts(other)
+	s.requireNoLease(other)
+	s.missCollectedDeletion(complete, "bob/deleted/2")
+	other.Pause() // As a source, it would pass on the deletion, which it cannot collect.
+	s.runFor(time.Second)
+	s.restartHosts(complete)
+	s.runFor(time.Second)
+	other.Resume()
+	s.requireNoLease(complete)
+	crashHosts(lost)
+	for _, decision := range []struct {
+		span   kv.Span
+		choice verification.Choice
+	}{{kv.MakePrefixSpan([]byte("bob/deleted/")), verification.KeepDeletions}, {savingsSpan, verification.KeepRows}} {
+		report, err := s.observer.RunVerification(decision.span, decision.choice)
+		s.requireSuccess(err)
+		if expected := fmt.Sprintf("the rows of group_id=%d: node_id=%d does not respond", s.findGroup(bob), lost.GetID()); !slices.Contains(report.Obstacles, expected) {
+			t.Fatalf("report=%+v, expected obstacle=%q", report, expected)
+		}
+	}
+	s.awaitLeaseholder(bob)
+	s.requireSuccess(s.checkSavings())
+	requireEqual(s, "deleted_row_count", s.countRows("bob/deleted"), 0)
+
+	s.restartHosts(lost)
+	s.runFor(stepTimeout)
+	_, err := s.observer.RunVerification(savingsSpan, verification.KeepRows)
+	s.requireSuccess(err)
 }
 
 func TestGroupWithADifferenceKeepsItsVotersAfterARestart(t *testing.T) {

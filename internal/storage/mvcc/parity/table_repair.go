@@ -101,6 +101,14 @@ func (p *tableParity) computeValidPatches(table vfs.File, tableBytes int64, path
 	return patches, nil
 }
 
+// ValidateTable checks a table against its own checksums, without its parity.
+func (r *Repairer) ValidateTable(path string) error {
+	return tablefs.ReadTable(r.fs, path, func(table vfs.File, _ int64) error {
+		_, err := validateTable(table, path)
+		return err
+	})
+}
+
 func validateTable(file vfs.File, path string) (hasChecksumList bool, err error) {
 	table, err := tablefs.NewCheckedTable(file, path)
 	if err != nil {

@@ -63,6 +63,9 @@ func (e *TableError) Error() string { return fmt.Sprintf("path=%s: %v", e.Path, 
 
 func (e *TableError) Unwrap() error { return e.cause }
 
+// ErrTableSize reports a file that is longer or shorter than its table. It matches rowcodec.ErrCorrupt.
+var ErrTableSize = fmt.Errorf("%w: the file has a wrong size", rowcodec.ErrCorrupt)
+
 func NewTableSizeError(tableBytes, expectedBytes int64) error {
-	return fmt.Errorf("%w: table_bytes=%d, expected %d", rowcodec.ErrCorrupt, tableBytes, expectedBytes)
+	return fmt.Errorf("%w: table_bytes=%d, expected %d", ErrTableSize, tableBytes, expectedBytes)
 }
