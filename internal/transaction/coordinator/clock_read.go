@@ -20,6 +20,7 @@ type clockRead struct {
 }
 
 // OpenSnapshotWithoutWounds responds as to an OpenSnapshot of span, but aborts no commit that it waits for.
+// By then the leaseholders know of every commit in span that was acknowledged before the call.
 func (c *Coordinator) OpenSnapshotWithoutWounds(span kv.Span, deadline time.Duration, respond Respond) {
 	r := c.newStandaloneReader(deadline, respond)
 	r.clockBound = wire.BoundWithoutWounds
@@ -37,10 +38,10 @@ func (r *reader) openSnapshot(spans []kv.Span, respond Respond) {
 func (r *reader) readClocks(spans []kv.Span, done func(hlc.Timestamp)) {
 	r.restart = func() { r.readClocks(spans, done) }
 	c := &clockRead{reader: r, timestamp: r.context.Clock.Now(), done: done}
-	switch shares := r.partitionSpans(spans, false); len(shares) {
-	case 0:
+	switch shares := r.partitionSpans(spans, false); {
+	case len(shares) == 0:
 		done(c.timestamp)
-	case r.context.Directory.CountGroupsWithRanges():
+	case len(shares) == r.context.Directory.CountGroupsWithRanges() && r.clockBound == 0:
 		c.pendingCount = len(shares)
 		for _, share := range shares {
 			request := c.newRequest(share)

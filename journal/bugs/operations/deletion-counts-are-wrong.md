@@ -15,3 +15,6 @@ repetitions. A page also samples up to 10 keys instead of 4.
 `TestSpanDeletionCountsAPageThatIsSentAgainDuringItsSearch` failed before. Both original scripts pass.
 
 **Cost.** A count repeats a page during whose search a flush began or ended.
+
+The first fix still counted a row whose acknowledged put was unresolved, if the prefix had keys in every group: that snapshot waited for no
+lock. It now does (`TestCountOmitsARowWhoseAcknowledgedPutIsNotResolvedYet`).

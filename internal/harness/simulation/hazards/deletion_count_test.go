@@ -20,10 +20,28 @@ func TestCountOmitsARowWhoseNewerVersionIsNotStoredYet(t *testing.T) {
 	open := s.beginTransaction(s.coordinator, alice).submitWrites(makeAdd(bob, 5))
 	s.awaitLockCount(bob, 1)
 	s.commitBatch(makeAdd(bob, 1))
+	s.runFor(quietPeriod)
 	requests.releaseMessages()
 
 	requireEqual(s, "row_count", count.awaitRowCount(), 0)
 	open.submitRollback().awaitSuccess()
+}
+
+func TestCountOmitsARowWhoseAcknowledgedPutIsNotResolvedYet(t *testing.T) {
+	s := startScript(t)
+	requests := s.holdMessages(messages{class: deletionRequests})
+	count := s.startSpanDeletion(bob, true)
+	requests.awaitMessage()
+	leader, _, _ := s.getInitialMembers(bob)
+	s.holdMessages(messages{class: resolutions, to: leader})
+	s.commitBatch(makePut(alice, "1"), makePut(bob, "1"))
+	// A count begins with this snapshot. The empty prefix has keys in every group.
+	isOpen := false
+	s.observer.GetNode().OpenDeletionSnapshot(nil, func(*parakvv1.Response) { isOpen = true })
+	s.waitUntil("the snapshot is open", func() bool { return isOpen })
+	requests.releaseMessages()
+
+	requireEqual(s, "row_count", count.awaitRowCount(), 0)
 }
 
 func TestSpanDeletionCountsAPageThatFollowsLargeCommits(t *testing.T) {
