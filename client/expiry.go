@@ -15,9 +15,13 @@ import (
 // expirySilenceTimeout exceeds the time in which a node responds to a call of the Expiry service, or reports its progress.
 const expirySilenceTimeout = parakvv1.DefaultRequestTimeout + 2*time.Second
 
-// maxCutoffDelay is how long after its start a count or deletion may place its cutoff. It covers
-// the lag of one node's clock and of its response, so the cutoff is above all earlier commits.
-const maxCutoffDelay = 250 * time.Millisecond
+const (
+	// maxCutoffDelay is how long after its start a count or deletion may place its cutoff. It
+	// covers the lag of one node's clock, so the cutoff is above all earlier commits.
+	maxCutoffDelay    = 250 * time.Millisecond
+	maxClockReadCount = 3
+	maxPromptReadTime = 50 * time.Millisecond
+)
 
 // DeletionCause marks a transaction of the change feed that no client has committed.
 type DeletionCause int32
@@ -91,7 +95,7 @@ type RowSelection struct {
 	// Prefix must not be empty.
 	Prefix []byte
 	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call
-	// takes the moment of StartedAt, or up to 250 ms later. An outage or a lock does not delay that moment.
+	// takes the moment of StartedAt, or up to 250 ms and the delay of a request later. An outage or a lock does not delay that moment.
 	Before Timestamp
 	// StartedAt is the start of the call if it is zero. A caller that first had to connect passes its own start.
 	StartedAt time.Time
@@ -172,15 +176,35 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 // limitBeforeTimestamp replaces a zero or later timestamp with the cluster time at maxCutoffDelay after
 // startedAt. Unlike a snapshot, the reading of one node's clock waits for no group and no lock.
 func limitBeforeTimestamp(ctx context.Context, connection *connection, startedAt time.Time, before *Timestamp) error {
-	cluster, err := parakvv1.NewKeyValueClient(connection.channel).GetCluster(ctx, &parakvv1.GetClusterRequest{})
-	if err != nil {
-		return err
-	}
-	limit, err := MakeTimestamp(Timestamp(cluster.ClusterTime).ToTime().Add(maxCutoffDelay - time.Since(startedAt)))
+	limit, err := estimateCutoff(startedAt, func() (Timestamp, error) {
+		cluster, err := parakvv1.NewKeyValueClient(connection.channel).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+		return Timestamp(cluster.GetClusterTime()), err
+	})
 	if err == nil {
 		*before = min(cmp.Or(*before, limit), limit)
 	}
 	return err
+}
+
+// estimateCutoff dates each reading at its request, so a delayed response never lowers the result. A delayed
+// request raises it, so it takes the lowest of up to maxClockReadCount readings, until one was prompt.
+func estimateCutoff(startedAt time.Time, readClusterTime func() (Timestamp, error)) (Timestamp, error) {
+	var cutoff time.Time
+	for range maxClockReadCount {
+		sentAt := time.Now()
+		reading, err := readClusterTime()
+		if err != nil {
+			return 0, err
+		}
+		estimate := reading.ToTime().Add(maxCutoffDelay - sentAt.Sub(startedAt))
+		if cutoff.IsZero() || estimate.Before(cutoff) {
+			cutoff = estimate
+		}
+		if time.Since(sentAt) <= maxPromptReadTime {
+			break
+		}
+	}
+	return MakeTimestamp(cutoff)
 }
 
 // resolveBeforeTimestamp replaces a future timestamp with the present. The end of ctx ends the count that it starts.

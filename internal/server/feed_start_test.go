@@ -1,11 +1,13 @@
 package server_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
@@ -64,6 +66,8 @@ func TestFeedOfARestoredClusterHasItsFirstCommit(t *testing.T) {
 
 	restore, err := bulk.GetRestore(t.Context(), &parakvv1.GetRestoreRequest{})
 	requireNoError(t, err)
+	_, err = node.readChanges(&parakvv1.ReadChangesRequest{AfterTimestamp: restore.HistoryStart - 1})
+	testcheck.CheckErrorText(t, err, fmt.Sprintf("history_start=%d", restore.HistoryStart))
 	responses, err := node.readChanges(&parakvv1.ReadChangesRequest{AfterTimestamp: restore.HistoryStart, UntilTimestamp: commitTimestamp})
 	requireNoError(t, err)
 	if last := responses[len(responses)-1]; len(last.Transactions) != 1 {

@@ -12,3 +12,7 @@ cutoff is at most 250 ms above that. Without a delay the snapshot is lower, so a
 **Test.** `TestOutageDoesNotDelayTheCutoffOfASpanDeletion` failed before.
 
 **Cost.** One more call. If no node answers at first, a step of cluster time before the reading can move the cutoff by its size.
+
+The first fix dated the reading at its response. A model that tested it delayed the responses by 350 ms, and `delete-span` then left a row that
+was acknowledged before its start. The reading is now dated at its request, and repeated if it was slow
+(`TestCutoffFollowsTheStartOfTheCallDespiteDelays`).
