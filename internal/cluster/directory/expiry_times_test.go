@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,6 +31,20 @@ func TestTimeBeforeTheOpeningAddsNoAgeToRestoredRows(t *testing.T) {
 			t.Errorf("case=%+v: the next restore has the age time of the previous one", c)
 		}
 	}
+}
+
+// A node of v0.1.1 passes each stored rule to ExpiryRule.GetCutoff, and reads nothing else.
+func TestCutoffOfTheEarlierReleaseKeepsRestoredRows(t *testing.T) {
+	closed, _ := (&Directory{}).SetRestore(7, true, 0)
+	closed, _ = closed.ReplaceExpiryRule(ExpiryRule{Prefix: "idempotency/", Age: 24 * time.Hour})
+	opened, _ := closed.SetRestore(7, false, makeTimestampAtHour(1000))
+	committedAt := makeTimestampAtHour(900)
+	opened.SetRestoredAgeTime(committedAt)
+	var violation error
+	if cutoff := opened.ExpiryRules[0].GetCutoff(makeTimestampAtHour(1001), hlc.Step{}); cutoff > committedAt {
+		violation = fmt.Errorf("cutoff=%d is above commit_timestamp=%d of a restored row whose age is 1 hour", cutoff, committedAt)
+	}
+	testcheck.ExpectFailure(t, "A rollback to v0.1.1 expires restored rows early", violation)
 }
 
 func TestRuleChangeTimesCountOnlyKnownAndEffectiveChanges(t *testing.T) {
