@@ -14,12 +14,11 @@ import (
 )
 
 const (
-	// maxUnconfirmedTime is how far segments keep the rules after the last reading, if no further one arrives within
-	// lastSegmentTimeout. The feed and the readings of a lost cluster end together, and its standby needs both commits and rules.
-	maxUnconfirmedTime = 2 * time.Second
-	lastSegmentTimeout = 500 * time.Millisecond
-	// confirmationTimeout is how long a later segment waits for a reading, before the segments continue without expiry rules.
+	// confirmationTimeout is how long a segment waits for a reading from after its end.
 	confirmationTimeout = 2 * time.Second
+	// maxUnconfirmedTime is how far beyond the last reading the segments then keep the rules. The feed
+	// and the readings of a lost cluster end together, and its standby needs both the commits and the rules.
+	maxUnconfirmedTime = 2 * time.Second
 )
 
 // configurationWatcher keeps rules A5 and A6 for one run. Its methods may be called from any goroutine.
@@ -176,11 +175,7 @@ func (w *configurationWatcher) isFarFromReading(timestamp client.Timestamp) bool
 
 // waitForReading releases the mutex while it waits.
 func (w *configurationWatcher) waitForReading(ctx context.Context, through client.Timestamp) {
-	timeout := lastSegmentTimeout
-	if w.isFarFromReading(through) {
-		timeout = confirmationTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	for (through > w.confirmedThrough || !w.hasReading) && ctx.Err() == nil {
 		confirmed := w.confirmed

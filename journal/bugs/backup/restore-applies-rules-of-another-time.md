@@ -27,5 +27,5 @@ so `--at` never had them; the system group's leaseholder now dates them (`TestUn
 
 ## Cost
 
-One more reading per segment. A failed reading delays the recovery point once, by up to 2.5 s. A restore can have fewer rules than the source. A removal
+One more reading per segment. A failed reading delays the recovery point by up to 2 s per segment until the rules are dropped. A restore can have fewer rules than the source. A removal
 in the last 2 s before the readings fail is not seen.
