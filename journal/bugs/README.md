@@ -319,6 +319,7 @@ The [design decisions](../README.md) have their own index.
 - [The Python client hung after a signal handler, and at exit](clients/python-client-hangs-after-a-signal.md)
 - [The Python client stayed disconnected after all its endpoints were down](clients/python-client-stays-disconnected.md)
 - [The Python client deadlocked when an abandoned feed was collected](clients/python-deadlocks-when-a-feed-is-collected.md)
+- [The Python client refused an intermediate CA](clients/python-refuses-an-intermediate-ca.md)
 - [A read after an ambiguous Python or TypeScript commit was not final](clients/read-after-ambiguity-is-not-final.md)
 - [A read-only commit used up `LoseNextCommitResponse`](clients/read-only-commit-uses-up-a-lost-response.md)
 - [A rejected call returned the error of another call](clients/rejected-call-returns-error-of-another-call.md)
@@ -345,6 +346,7 @@ The [design decisions](../README.md) have their own index.
 - [A burst made TypeScript commits ambiguous without a fault](clients/typescript-burst-makes-commits-ambiguous.md)
 - [TypeScript committed what the caller's array held later](clients/typescript-commits-later-contents-of-its-array.md)
 - [TypeScript mapped different strings to one key](clients/typescript-merges-keys-with-unpaired-surrogates.md)
+- [TypeScript's call queue collapsed with calls inside callbacks](clients/typescript-queue-collapses-with-nested-calls.md)
 - [A silent client's locks stayed for 5 seconds](clients/vanished-client-holds-locks-for-5-seconds.md)
 - [A vanished client with unread responses kept its locks](clients/vanished-client-with-unread-responses-keeps-locks.md)
 

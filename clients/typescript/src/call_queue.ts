@@ -1,20 +1,38 @@
 import { UnavailableError } from "./errors";
 import { Error as ErrorDetail, ErrorReason } from "./generated/parakv/v1/key_value";
+import type { CallLimits } from "./node_connection";
 
 const slotCount = 256;
-/** A call that takes longer waits for a lock or an unavailable range, and must not delay calls on other keys. */
+/** A request that takes longer waits for a lock or an unavailable range, and must not delay calls on other keys. */
 const maxSlotMilliseconds = 1000;
+/** The share of its timeout that a call keeps for running. A later start would only add a failed attempt to the load. */
+const reservedTimeoutShare = 0.1;
 
-/** Admits calls in order. A burst that started at once would delay every response and probe beyond its timeout. */
+/** A call has waited too long for its turn. It is not retried. */
+export class QueueTimeoutError extends UnavailableError {
+  override name = "UnavailableError";
+}
+
+interface Waiter {
+  deadline: number;
+  /** Returns false if the call has stopped waiting. */
+  admitCall: () => boolean;
+}
+
+/**
+ * Admits calls in the order of their deadlines. A burst that started at once would delay every response and probe
+ * beyond its timeout. A slot must never wait for a caller's code, which may need another.
+ */
 export class CallQueue {
   private freeSlotCount = slotCount;
-  /** Each function admits its call, or returns false if that has stopped waiting. */
-  private readonly waiters: (() => boolean)[] = [];
+  private readonly waiters: Waiter[] = [];
 
-  /** Runs call in its turn, or throws UnavailableError after maxWaitMilliseconds. */
-  async runCall<Result>(maxWaitMilliseconds: number, call: () => Promise<Result>): Promise<Result> {
+  constructor(private readonly timeoutMilliseconds: number) {}
+
+  /** Runs call in its turn, or throws QueueTimeoutError. */
+  async runCall<Result>(limits: CallLimits, call: () => Promise<Result>): Promise<Result> {
     if (this.freeSlotCount > 0) this.freeSlotCount--;
-    else await this.waitForSlot(maxWaitMilliseconds);
+    else await this.waitForSlot(limits);
     let hasSlot = true;
     const releaseSlot = () => {
       if (hasSlot) this.passSlot();
@@ -29,25 +47,39 @@ export class CallQueue {
     }
   }
 
-  private waitForSlot(maxWaitMilliseconds: number): Promise<void> {
+  private waitForSlot(limits: CallLimits): Promise<void> {
+    const remainingMilliseconds = limits.getRemainingMilliseconds();
+    // A transaction whose callback has waited for other calls arrives late, and is then first in the queue.
+    const maxWaitMilliseconds = Math.ceil(Math.max(remainingMilliseconds - reservedTimeoutShare * this.timeoutMilliseconds, remainingMilliseconds / 2, 1));
     return new Promise((resolve, reject) => {
       let isWaiting = true;
       const timer = setTimeout(() => {
         isWaiting = false;
         const message = `the client's earlier calls delayed this one for max_wait_milliseconds=${maxWaitMilliseconds}`;
-        reject(new UnavailableError(ErrorDetail.create({ reason: ErrorReason.ERROR_REASON_OVERLOADED, message })));
+        reject(new QueueTimeoutError(ErrorDetail.create({ reason: ErrorReason.ERROR_REASON_OVERLOADED, message })));
       }, maxWaitMilliseconds);
-      this.waiters.push(() => {
+      const admitCall = () => {
         clearTimeout(timer);
         resolve();
         return isWaiting;
-      });
+      };
+      this.insertWaiter({ deadline: limits.deadline, admitCall });
     });
   }
 
+  private insertWaiter(waiter: Waiter): void {
+    let [low, high] = [0, this.waiters.length];
+    while (low < high) {
+      const middle = (low + high) >>> 1;
+      if (this.waiters[middle].deadline <= waiter.deadline) low = middle + 1;
+      else high = middle;
+    }
+    this.waiters.splice(low, 0, waiter);
+  }
+
   private passSlot(): void {
-    for (let admitCall = this.waiters.shift(); admitCall; admitCall = this.waiters.shift()) {
-      if (admitCall()) return;
+    for (let waiter = this.waiters.shift(); waiter; waiter = this.waiters.shift()) {
+      if (waiter.admitCall()) return;
     }
     this.freeSlotCount++;
   }

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { isGeneratorObject } from "node:util/types";
 import { credentials } from "@grpc/grpc-js";
-import { CallQueue } from "./call_queue";
+import { CallQueue, QueueTimeoutError } from "./call_queue";
 import { type ChangeEvent, type ChangeOptions, readChanges } from "./change_feed";
 import { AmbiguousCommitError, isRetryable, RequestError, TransportError, UnavailableError } from "./errors";
 import {
@@ -22,8 +22,6 @@ import { createTlsFactory, type TlsOptions } from "./tls";
 import { type Transaction, TransactionStream } from "./transaction";
 
 const maxBackoffMilliseconds = 200;
-/** The share of its timeout that a call may wait for its turn. A later start would only add a failed attempt to the load. */
-const maxQueueShare = 0.9;
 
 export interface ClientOptions {
   /** HOST:PORT of nodes or load balancers. Failover uses only these. */
@@ -57,7 +55,7 @@ function parseBalance(text: string | undefined): bigint | undefined {
 /** A client of one cluster, for any number of concurrent calls. */
 export class Client {
   private readonly pool: NodePool;
-  private readonly callQueue = new CallQueue();
+  private readonly callQueue: CallQueue;
   private readonly timeoutMilliseconds: number;
   private highestCommitTimestamp = 0n;
 
@@ -65,6 +63,7 @@ export class Client {
     if (endpoints.length === 0) throw new RangeError("endpoints must not be empty");
     if (!(timeoutMilliseconds > 0 && timeoutMilliseconds <= 300_000)) throw new RangeError(`timeoutMilliseconds=${timeoutMilliseconds} must be in (0, 300000]`);
     this.timeoutMilliseconds = timeoutMilliseconds;
+    this.callQueue = new CallQueue(timeoutMilliseconds);
     this.pool = new NodePool(endpoints, tls ? createTlsFactory(tls) : () => credentials.createInsecure());
   }
 
@@ -81,8 +80,8 @@ export class Client {
 
   /** Runs callback and commits, and repeats both after a retryable abort. An exception from callback rolls back. */
   async runTransaction<Value>(callback: (transaction: Transaction) => Value | Promise<Value>): Promise<CommitResult & { value: Value }> {
-    return this.retryCall(async (node, limits, options) => {
-      const transaction = new TransactionStream(node, options, limits);
+    return this.runAttempts(new CallLimits(this.timeoutMilliseconds), async (node, limits, options) => {
+      const transaction = new TransactionStream(node, options, limits, this.callQueue);
       try {
         let value: Value;
         try {
@@ -163,15 +162,24 @@ export class Client {
 
   private async readBalances(operations: Operation[], readTimestamp: bigint): Promise<(bigint | undefined)[]> {
     const keys = operations.filter((operation) => operation.withResult).map((operation) => operation.key);
+    if (keys.length === 0) return [];
+    const request = GetRequest.create({ keys, readTimestamp });
+    // The commit has had its turn in the queue.
+    const read = this.runAttempts(new CallLimits(this.timeoutMilliseconds), (node, limits) => node.callUnary(KeyValueService.get, request, limits));
     // The transaction has committed, so a failed read must not fail the call.
-    const rows = keys.length === 0 ? [] : await this.getRows(keys, { readTimestamp }).catch((): Row[] => []);
-    return keys.map((_, index) => parseBalance(rows.at(index)?.value.toString()));
+    const response = await read.catch(() => undefined);
+    return keys.map((_, index) => parseBalance(response?.rows.at(index)?.value.toString()));
   }
 
   /** Waits for the call's turn, and runs its attempts. */
   private retryCall<Result>(runAttempt: Attempt<Result>): Promise<Result> {
     const limits = new CallLimits(this.timeoutMilliseconds);
-    return this.callQueue.runCall(maxQueueShare * this.timeoutMilliseconds, () => this.runAttempts(limits, runAttempt));
+    return this.callQueue.runCall(limits, () =>
+      this.runAttempts(limits, async (node, _, options) => {
+        await node.bindCluster(limits);
+        return runAttempt(node, limits, options);
+      }),
+    );
   }
 
   /** Repeats runAttempt on the next node after each retryable error, until the deadline. */
@@ -181,10 +189,10 @@ export class Client {
       this.pool.checkOpen();
       const node = this.pool.selectNode();
       try {
-        await node.bindCluster(limits);
         return await runAttempt(node, limits, TransactionOptions.create({ priority, afterTimestamp: this.highestCommitTimestamp }));
       } catch (error) {
         if (error instanceof CallbackError) throw error.cause;
+        if (error instanceof QueueTimeoutError) throw error;
         if (error instanceof UnavailableError) node.transactionIds.discardIdentity();
         const backoffMilliseconds = Math.random() * Math.min(2 ** attemptCount, maxBackoffMilliseconds);
         if (!(error instanceof RequestError) || !isRetryable(error) || backoffMilliseconds >= limits.getRemainingMilliseconds()) throw error;

@@ -39,7 +39,8 @@ export type CredentialsFactory = (observeExpiry: (expiryTime: number) => void) =
 export function createTlsFactory({ ca, certificate, key, revocationList }: TlsOptions): CredentialsFactory {
   if (![ca, certificate, key].every((pem) => Buffer.isBuffer(pem))) throw new TypeError("tls.ca, tls.certificate and tls.key must be Buffers");
   const revokedIds = revocationList === undefined ? new Set<string>() : parseRevokedIds(revocationList.toString());
-  const context = createSecureContext({ ca, cert: certificate, key });
+  // As for a node, a CA in ca may be an intermediate one.
+  const context = createSecureContext({ ca, cert: certificate, key, allowPartialTrustChain: true });
   return (observeExpiry) =>
     credentials.createFromSecureContext(context, {
       // This function replaces the check of the host name.

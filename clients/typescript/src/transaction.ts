@@ -1,5 +1,6 @@
 import { setImmediate } from "node:timers/promises";
 import type { ClientDuplexStream, ServiceError } from "@grpc/grpc-js";
+import type { CallQueue } from "./call_queue";
 import { convertError, TransportError } from "./errors";
 import {
   type CommitResponse,
@@ -34,6 +35,8 @@ export class TransactionStream implements Transaction {
   idDeadline = 0;
   private stream?: ClientDuplexStream<Buffer, TransactionStepResponse>;
   private readonly pendingSteps: { resolve: (response: TransactionStepResponse) => void; reject: (error: Error) => void }[] = [];
+  /** The steps that wait for the stream. */
+  private readonly unsentMessages: Buffer[] = [];
   private firstResponse?: Promise<TransactionStepResponse>;
   private sentOperationCount = 0;
   private stepCount = 0;
@@ -44,6 +47,7 @@ export class TransactionStream implements Transaction {
     private readonly node: NodeConnection,
     private readonly options: TransactionOptions,
     private readonly limits: CallLimits,
+    private readonly queue: CallQueue,
   ) {}
 
   async getRows(keys: Bytes[], options: { forUpdate?: boolean } = {}): Promise<Row[]> {
@@ -99,6 +103,15 @@ export class TransactionStream implements Transaction {
     }
   }
 
+  /** Only these steps wait in the queue. Later ones may hold locks, and the callback may call the client between them. */
+  private async sendFirstSteps(): Promise<void> {
+    await this.node.bindCluster(this.limits);
+    if (this.failure) return;
+    this.stream = this.openStream();
+    for (const message of this.unsentMessages.splice(0)) this.stream.write(message);
+    await this.firstResponse;
+  }
+
   private openStream(): ClientDuplexStream<Buffer, TransactionStepResponse> {
     const remainingMilliseconds = this.limits.getRemainingMilliseconds();
     const stream = this.node.openStream(KeyValueService.transact, this.limits);
@@ -120,8 +133,9 @@ export class TransactionStream implements Transaction {
     this.firstResponse ??= response;
     try {
       const message = this.limits.encodeRequest(KeyValueService.transact, step);
-      this.stream ??= this.openStream();
-      this.stream.write(message);
+      if (this.stream) this.stream.write(message);
+      else this.unsentMessages.push(message);
+      if (begin) this.queue.runCall(this.limits, () => this.sendFirstSteps()).catch((error: Error) => this.failSteps(error));
     } catch (error) {
       this.failSteps(error as Error);
     }

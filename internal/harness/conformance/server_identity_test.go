@@ -28,6 +28,8 @@ type serverIdentity struct {
 	role, address string
 	// lifetime is an hour if it is zero.
 	lifetime time.Duration
+	// isCAIntermediate makes the client trust a CA whose own issuer it does not have.
+	isCAIntermediate bool
 	// makeList returns the content of the client's ca.crl.
 	makeList func(issuer *x509.Certificate) []byte
 }
@@ -53,9 +55,10 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 	}
 	cases := map[string]conformanceCase{}
 	for name, identity := range map[string]serverIdentity{
-		"node":          {role: node, address: address},
-		"anotherSerial": {role: node, address: address, makeList: revoke(1, keepList)},
-		"anotherIssuer": {role: node, address: address, makeList: revoke(serverSerial, renameIssuer(func(string) string { return "other" }))},
+		"node":           {role: node, address: address},
+		"intermediateCA": {role: node, address: address, isCAIntermediate: true},
+		"anotherSerial":  {role: node, address: address, makeList: revoke(1, keepList)},
+		"anotherIssuer":  {role: node, address: address, makeList: revoke(serverSerial, renameIssuer(func(string) string { return "other" }))},
 	} {
 		cases["accepts/"+name] = func(e environment) {
 			config, _ := e.startServer(identity, callTimeout)
@@ -145,6 +148,11 @@ func (e environment) startServer(identity serverIdentity, timeout time.Duration)
 	pair, err := tls.LoadX509KeyPair(filepath.Join(authorityDirectory, certs.CAFile), filepath.Join(authorityDirectory, certs.CAKeyFile))
 	checkNoError(e, err)
 	key := pair.PrivateKey.(crypto.Signer)
+	if identity.isCAIntermediate {
+		intermediate, err := x509.CreateCertificate(rand.Reader, authority.Certificate, &x509.Certificate{Subject: pkix.Name{CommonName: "root"}}, key.Public(), key)
+		checkNoError(e, err)
+		checkNoError(e, os.WriteFile(filepath.Join(clientDirectory, certs.CAFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: intermediate}), 0o600))
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		SerialNumber: big.NewInt(serverSerial), Subject: pkix.Name{CommonName: "server", OrganizationalUnit: []string{identity.role}},
 		NotBefore: authority.Certificate.NotBefore, NotAfter: time.Now().Add(cmp.Or(identity.lifetime, time.Hour)), IPAddresses: []net.IP{net.ParseIP(identity.address)},

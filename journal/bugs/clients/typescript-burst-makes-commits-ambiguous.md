@@ -13,6 +13,8 @@ range, or nested in a callback, do not block the others. In both clients, a resp
 progress, silence is counted in ticks, the outcome is queried while any node serves, and `close()` keeps the connections for sent
 commits.
 
+That first design [collapsed with calls inside callbacks](typescript-queue-collapses-with-nested-calls.md).
+
 **Test.** `TestBurstOfCommitsIsNeverAmbiguous`, and `lateOutcome` and `closeDuringCommit` of
 `TestAmbiguityNeedsLostContactAndIsFinal`.
 

@@ -38,6 +38,8 @@ class TlsIdentity:
             raise ValueError(f"tls_directory needs Unix sockets, which platform={sys.platform} lacks")
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # As for a node, a CA in ca.crt may be an intermediate one.
+        self._context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         self._context.set_alpn_protocols(["h2"])
         for name in ("ca.crt", "tls.crt", "tls.key"):
             (directory / name).stat()  # The errors of ssl do not name the file.
