@@ -347,6 +347,7 @@ The [design decisions](../README.md) have their own index.
 - [TypeScript committed what the caller's array held later](clients/typescript-commits-later-contents-of-its-array.md)
 - [TypeScript mapped different strings to one key](clients/typescript-merges-keys-with-unpaired-surrogates.md)
 - [TypeScript's call queue collapsed with calls inside callbacks](clients/typescript-queue-collapses-with-nested-calls.md)
+- [In TypeScript's call queue, unavailable ranges starved healthy ones](clients/typescript-queue-lets-unavailable-ranges-starve-others.md)
 - [A silent client's locks stayed for 5 seconds](clients/vanished-client-holds-locks-for-5-seconds.md)
 - [A vanished client with unread responses kept its locks](clients/vanished-client-with-unread-responses-keeps-locks.md)
 

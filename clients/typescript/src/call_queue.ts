@@ -1,10 +1,12 @@
+import { performance } from "node:perf_hooks";
 import { UnavailableError } from "./errors";
 import { Error as ErrorDetail, ErrorReason } from "./generated/parakv/v1/key_value";
 import type { CallLimits } from "./node_connection";
 
 const slotCount = 256;
-/** A request that takes longer waits for a lock or an unavailable range, and must not delay calls on other keys. */
+// A call frees its slot after either time. It then waits for a lock or an unavailable range, and must not delay calls on other keys.
 const maxSlotMilliseconds = 1000;
+const maxSlotIdleMilliseconds = 40;
 /** The share of its timeout that a call keeps for running. A later start would only add a failed attempt to the load. */
 const reservedTimeoutShare = 0.1;
 
@@ -38,7 +40,13 @@ export class CallQueue {
       if (hasSlot) this.passSlot();
       hasSlot = false;
     };
-    const timer = setTimeout(releaseSlot, maxSlotMilliseconds);
+    const [startTime, startIdleTime] = [performance.now(), performance.nodeTiming.idleTime];
+    const timer = setTimeout(() => {
+      // While the event loop is busy, the delay may be this process's own.
+      const hasExpired = performance.nodeTiming.idleTime - startIdleTime >= maxSlotIdleMilliseconds || performance.now() - startTime >= maxSlotMilliseconds;
+      if (hasExpired) releaseSlot();
+      else timer.refresh();
+    }, maxSlotIdleMilliseconds);
     try {
       return await call();
     } finally {

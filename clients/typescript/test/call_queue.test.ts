@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
+import { performance } from "node:perf_hooks";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Client } from "parakv";
@@ -29,4 +30,17 @@ void test("the queue admits the call with the earliest deadline first", async ()
   assert.deepEqual(admitted, []);
   await Promise.all([...holders, ...waiters]);
   assert.deepEqual(admitted, [1, 2, 3]);
+});
+
+void test("calls that wait for the cluster free their slots while the process is idle", async () => {
+  const queue = new CallQueue(300_000);
+  const endCalls: (() => void)[] = [];
+  const startIdleTime = performance.nodeTiming.idleTime;
+  const blocked = Array.from({ length: 5 * 256 }, () => queue.runCall(new CallLimits(300_000), () => new Promise<void>((resolve) => endCalls.push(resolve))));
+  await queue.runCall(new CallLimits(300_000), () => setImmediate());
+  const idleMilliseconds = performance.nodeTiming.idleTime - startIdleTime;
+  for (const endCall of endCalls) endCall();
+  await Promise.all(blocked);
+  // The expiry of the slots alone would take 5 s.
+  assert.ok(idleMilliseconds < 3000, `idleMilliseconds=${idleMilliseconds}`);
 });
