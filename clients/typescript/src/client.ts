@@ -1,6 +1,6 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { isGeneratorObject } from "node:util/types";
 import { credentials } from "@grpc/grpc-js";
+import { Backoff } from "./backoff";
 import { CallQueue, QueueTimeoutError } from "./call_queue";
 import { type ChangeEvent, type ChangeOptions, readChanges } from "./change_feed";
 import { AmbiguousCommitError, isRetryable, RequestError, TransportError, UnavailableError } from "./errors";
@@ -20,8 +20,6 @@ import { parseOutcome, waitForOutcome } from "./outcome";
 import { type Bytes, copyOperations, encodeBytes, type ScanOptions, scanPages } from "./requests";
 import { createTlsFactory, type TlsOptions } from "./tls";
 import { type Transaction, TransactionStream } from "./transaction";
-
-const maxBackoffMilliseconds = 200;
 
 export interface ClientOptions {
   /** HOST:PORT of nodes or load balancers. Failover uses only these. */
@@ -55,6 +53,7 @@ function parseBalance(text: string | undefined): bigint | undefined {
 /** A client of one cluster, for any number of concurrent calls. */
 export class Client {
   private readonly pool: NodePool;
+  private readonly backoff = new Backoff();
   private readonly callQueue: CallQueue;
   private readonly timeoutMilliseconds: number;
   private highestCommitTimestamp = 0n;
@@ -137,6 +136,7 @@ export class Client {
   /** Ends the calls in progress, and closes the connections once the commits that were sent have their outcomes. */
   close(): void {
     this.pool.close();
+    this.backoff.wakeAll();
   }
 
   private observeCommit(commitTimestamp: bigint): void {
@@ -194,10 +194,10 @@ export class Client {
         if (error instanceof CallbackError) throw error.cause;
         if (error instanceof QueueTimeoutError) throw error;
         if (error instanceof UnavailableError) node.transactionIds.discardIdentity();
-        const backoffMilliseconds = Math.random() * Math.min(2 ** attemptCount, maxBackoffMilliseconds);
-        if (!(error instanceof RequestError) || !isRetryable(error) || backoffMilliseconds >= limits.getRemainingMilliseconds()) throw error;
+        if (!(error instanceof RequestError) || !isRetryable(error)) throw error;
         priority = error.detail.priority || priority;
-        await sleep(backoffMilliseconds);
+        const canRetry = await this.backoff.waitForRetry(limits, attemptCount, error instanceof UnavailableError);
+        if (!canRetry) throw error;
       }
     }
   }

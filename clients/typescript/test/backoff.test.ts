@@ -1,0 +1,18 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Backoff } from "../src/backoff";
+import { CallLimits } from "../src/node_connection";
+
+void test("the retries of many unavailable calls share one rate", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const backoff = new Backoff();
+  let retryCount = 0;
+  const waits = Array.from({ length: 5000 }, () => backoff.waitForRetry(new CallLimits(300_000), 2, true).then(() => retryCount++));
+  context.mock.timers.tick(200);
+  await setImmediate();
+  // The expected count is 280, with a standard deviation of 14.
+  assert.ok(retryCount > 50 && retryCount < 1000, `retryCount=${retryCount}`);
+  backoff.wakeAll();
+  await Promise.all(waits);
+});
