@@ -63,6 +63,7 @@ func (r *run) abandonAwaitedNode(ctx context.Context, nodeID uint32, keys keySpa
 	}
 	r.requireNoCommit(ctx, keys)
 	r.logFault("abandon node_id=%d", nodeID)
+	r.isAbandoning.Store(true)
 	return plan.Execute(ctx, pool)
 }
 

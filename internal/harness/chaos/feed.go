@@ -1,10 +1,13 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
@@ -22,10 +25,14 @@ const (
 // feedConsumer records the change feed during a scenario.
 type feedConsumer struct {
 	clients clientSet
+	// isAbandoning is that of the recorder. An abandonment must end the feed exactly once.
+	isAbandoning *atomic.Bool
 	// stop waits for the goroutine that owns the other fields.
 	stop    func()
 	feed    history.Feed
 	failure error
+	// abandonedFeed is the part before the abandonment, or nil.
+	abandonedFeed *history.Feed
 	// audit checks the transactions of the benchmark, which the history lacks. feed has all others.
 	audit            workload.FeedAudit
 	transactionCount int
@@ -35,7 +42,7 @@ func (r *run) startFeedConsumer(ctx context.Context) error {
 	if err := workload.EnableChangeFeed(ctx, r.placement, 24*time.Hour); err != nil {
 		return err
 	}
-	c := &feedConsumer{clients: r.clients}
+	c := &feedConsumer{clients: r.clients, isAbandoning: &r.isAbandoning}
 	start, err := c.readClusterTime(ctx)
 	if err != nil {
 		return err
@@ -45,7 +52,7 @@ func (r *run) startFeedConsumer(ctx context.Context) error {
 	var goroutine sync.WaitGroup
 	goroutine.Go(func() {
 		for restartCount := 0; ctx.Err() == nil && c.failure == nil; restartCount++ {
-			err := c.recordFeed(ctx, c.clients.getClient(restartCount), feedRestartInterval, 0)
+			err := c.recordAcrossAbandonment(ctx, c.clients.getClient(restartCount), feedRestartInterval, 0)
 			if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
 				c.failure = err
 			}
@@ -65,6 +72,23 @@ func (c *feedConsumer) readClusterTime(ctx context.Context) (client.Timestamp, e
 		return 0, err
 	}
 	return snapshot.GetTimestamp(), nil
+}
+
+// recordAcrossAbandonment is recordFeed, and continues from a snapshot after the first refusal that follows the abandonment.
+func (c *feedConsumer) recordAcrossAbandonment(ctx context.Context, db *client.DB, timeout time.Duration, until client.Timestamp) error {
+	err := c.recordFeed(ctx, db, timeout, until)
+	if !errors.Is(err, client.ErrHistoryExpired) || !strings.Contains(err.Error(), "abandon") || !c.isAbandoning.Load() || c.abandonedFeed != nil {
+		return err
+	}
+	start, err := c.readClusterTime(ctx)
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	c.abandonedFeed, c.feed = new(c.feed), history.Feed{After: history.Timestamp(start), Through: history.Timestamp(start)}
+	if until != 0 {
+		until = max(until, start)
+	}
+	return c.recordFeed(ctx, db, timeout, until)
 }
 
 func (c *feedConsumer) recordFeed(ctx context.Context, db *client.DB, timeout time.Duration, until client.Timestamp) error {
@@ -103,10 +127,15 @@ func (r *run) finishFeed(ctx context.Context) error {
 		return err
 	}
 	if c.failure == nil {
-		c.failure = c.recordFeed(ctx, c.clients.getClient(0), feedCatchUpTimeout, max(end, client.Timestamp(c.feed.Through)))
+		c.failure = c.recordAcrossAbandonment(ctx, c.clients.getClient(0), feedCatchUpTimeout, max(end, client.Timestamp(c.feed.Through)))
 	}
 	if c.failure != nil {
 		r.addViolation("the change feed failed: %v", c.failure)
+	}
+	if c.abandonedFeed != nil {
+		r.feeds = append(r.feeds, c.abandonedFeed)
+	} else if c.isAbandoning.Load() {
+		r.addViolation("the change feed continued across the abandonment, to position=%d", c.feed.Through)
 	}
 	violationCount, descriptions := c.audit.FinishAudit()
 	r.addViolations(violationCount, descriptions...)

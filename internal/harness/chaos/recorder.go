@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/client"
@@ -37,6 +39,8 @@ type recorder struct {
 	majorityLosses []majorityLoss
 	// feeds is set once the load has ended.
 	feeds []*history.Feed
+	// isAbandoning is set before the scenario abandons a node, which ends all earlier snapshots.
+	isAbandoning atomic.Bool
 
 	mutex          sync.Mutex
 	attempts       []*attempt
@@ -76,7 +80,8 @@ func (r *recorder) endAttempt(a *attempt, result client.CommitResult, err error)
 		a.Balances, a.MayLackBalances = convertBalances(result.Balances), true
 	} else {
 		a.Result = history.ResultAborted
-		if !workload.IsTransient(err) && !errors.Is(err, context.Canceled) {
+		isAbandonedSnapshot := r.isAbandoning.Load() && errors.Is(err, client.ErrHistoryExpired) && strings.Contains(err.Error(), "abandoned_at=")
+		if !workload.IsTransient(err) && !errors.Is(err, context.Canceled) && !isAbandonedSnapshot {
 			r.addViolation("a valid request failed at %v: %v", a.Completed, err)
 		}
 		if len(a.Operations)+len(a.Reads) == 0 {
