@@ -15,14 +15,6 @@ import (
 // expirySilenceTimeout exceeds the time in which a node responds to a call of the Expiry service, or reports its progress.
 const expirySilenceTimeout = parakvv1.DefaultRequestTimeout + 2*time.Second
 
-const (
-	// maxCutoffDelay is how long after its start a count or deletion may place its cutoff. It
-	// covers the lag of one node's clock, so the cutoff is above all earlier commits.
-	maxCutoffDelay    = 250 * time.Millisecond
-	maxClockReadCount = 3
-	maxPromptReadTime = 50 * time.Millisecond
-)
-
 // DeletionCause marks a transaction of the change feed that no client has committed.
 type DeletionCause int32
 
@@ -94,8 +86,9 @@ func (db *DB) changeExpiryRules(ctx context.Context, change func(context.Context
 type RowSelection struct {
 	// Prefix must not be empty.
 	Prefix []byte
-	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call
-	// takes the moment of StartedAt, or up to 250 ms and the delay of a request later. An outage or a lock does not delay that moment.
+	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call takes the moment of
+	// StartedAt, or about 250 ms later. An outage or a lock does not delay that moment. If the first node to respond has restarted or
+	// stepped its clock over a second after it, DeleteSpan fails with ErrUnavailable, and so does CountRows with a StartedAt.
 	Before Timestamp
 	// StartedAt is the start of the call if it is zero. A caller that first had to connect passes its own start.
 	StartedAt time.Time
@@ -139,9 +132,14 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 		}
 	}
 	onRetry, startedAt := func(err error) { reportProgress(err.Error()) }, cmp.Or(selection.StartedAt, time.Now())
-	err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) error {
-		return limitBeforeTimestamp(ctx, service.connection, startedAt, &progress.Before)
+	var estimate cutoffEstimate
+	err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) (err error) {
+		estimate, err = service.connection.estimateCutoff(ctx, startedAt)
+		return err
 	})
+	if err == nil {
+		progress.Before, err = limitBeforeTimestamp(progress.Before, estimate, !isCountOnly || !selection.StartedAt.IsZero())
+	}
 	if err != nil {
 		return progress, err
 	}
@@ -173,38 +171,18 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 	return progress, err
 }
 
-// limitBeforeTimestamp replaces a zero or later timestamp with the cluster time at maxCutoffDelay after
-// startedAt. Unlike a snapshot, the reading of one node's clock waits for no group and no lock.
-func limitBeforeTimestamp(ctx context.Context, connection *connection, startedAt time.Time, before *Timestamp) error {
-	limit, err := estimateCutoff(startedAt, func() (Timestamp, error) {
-		cluster, err := parakvv1.NewKeyValueClient(connection.channel).GetCluster(ctx, &parakvv1.GetClusterRequest{})
-		return Timestamp(cluster.GetClusterTime()), err
-	})
-	if err == nil {
-		*before = min(cmp.Or(*before, limit), limit)
+// limitBeforeTimestamp replaces a zero or later timestamp with the cutoff of estimate. If
+// that may be much too late, a strict call keeps only a timestamp that has passed, and otherwise fails.
+func limitBeforeTimestamp(before Timestamp, estimate cutoffEstimate, isStrict bool) (Timestamp, error) {
+	if isStrict && estimate.unmeasuredTime > maxUnmeasuredTime {
+		if before != 0 && before <= estimate.reading {
+			return before, nil
+		}
+		return before, wrapUnavailable(fmt.Errorf("no row was selected, because the cutoff is unknown: the first node to respond restarted or stepped its clock %v "+
+			"after the start; repeat the call, or pass a cutoff", estimate.unmeasuredTime.Round(time.Millisecond)))
 	}
-	return err
-}
-
-// estimateCutoff dates each reading at its request, so a delayed response never lowers the result. A delayed
-// request raises it, so it takes the lowest of up to maxClockReadCount readings, until one was prompt.
-func estimateCutoff(startedAt time.Time, readClusterTime func() (Timestamp, error)) (Timestamp, error) {
-	var cutoff time.Time
-	for range maxClockReadCount {
-		sentAt := time.Now()
-		reading, err := readClusterTime()
-		if err != nil {
-			return 0, err
-		}
-		estimate := reading.ToTime().Add(maxCutoffDelay - sentAt.Sub(startedAt))
-		if cutoff.IsZero() || estimate.Before(cutoff) {
-			cutoff = estimate
-		}
-		if time.Since(sentAt) <= maxPromptReadTime {
-			break
-		}
-	}
-	return MakeTimestamp(cutoff)
+	limit, err := MakeTimestamp(estimate.cutoff)
+	return min(cmp.Or(before, limit), limit), err
 }
 
 // resolveBeforeTimestamp replaces a future timestamp with the present. The end of ctx ends the count that it starts.

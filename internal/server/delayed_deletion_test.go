@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -105,5 +106,36 @@ func TestOutageDoesNotDelayTheCutoffOfASpanDeletion(t *testing.T) {
 	setFaults(&parakvv1.SetFaultsRequest{})
 	if cutoff := hlc.Timestamp((<-results).Before); cutoff >= duringOutage {
 		t.Errorf("cutoff=%d, expected one below timestamp=%d, which was read in the outage", cutoff, duringOutage)
+	}
+}
+
+func TestSpanDeletionThatBeganBeforeAClockStepNeedsAnExplicitCutoff(t *testing.T) {
+	cluster := startDedicatedCluster(t)
+	db, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.Endpoints})
+	requireNoError(t, err)
+	defer db.Close()
+	selection := client.RowSelection{Prefix: []byte("a"), StartedAt: time.Now()}
+	time.Sleep(1200 * time.Millisecond)
+	written, err := db.Put(t.Context(), []byte("a/later"), nil)
+	requireNoError(t, err)
+	for _, endpoint := range cluster.Endpoints {
+		requireNoError(t, getError(connectNode(t, endpoint).SetFaults(t.Context(), &parakvv1.SetFaultsRequest{ClockOffsetMicroseconds: time.Minute.Microseconds()})))
+	}
+	for _, endpoint := range cluster.Endpoints {
+		node := connectNode(t, endpoint)
+		waitUntil(t, func() error {
+			if node.readClusterTime().Sub(hlc.Timestamp(written.CommitTimestamp)) < 50*time.Second {
+				return context.DeadlineExceeded
+			}
+			return nil
+		})
+	}
+
+	if result, err := db.DeleteSpan(t.Context(), selection); !errors.Is(err, client.ErrUnavailable) || result.RowCount != 0 {
+		t.Errorf("result=%+v error=%v, expected ErrUnavailable and no deleted row", result, err)
+	}
+	selection.Before = written.CommitTimestamp + 1
+	if result, err := db.DeleteSpan(t.Context(), selection); err != nil || result.RowCount != 1 {
+		t.Errorf("result=%+v error=%v, expected one deleted row", result, err)
 	}
 }

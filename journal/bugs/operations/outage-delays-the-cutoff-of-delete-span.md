@@ -16,3 +16,8 @@ cutoff is at most 250 ms above that. Without a delay the snapshot is lower, so a
 The first fix dated the reading at its response. A model that tested it delayed the responses by 350 ms, and `delete-span` then left a row that
 was acknowledged before its start. The reading is now dated at its request, and repeated if it was slow
 (`TestCutoffFollowsTheStartOfTheCallDespiteDelays`).
+
+Subtracting the elapsed time was also wrong across a step of cluster time, which deleted a later row, and across an outage of all nodes, in which
+cluster time can stand still, which spared earlier rows. A node now reports how long its clock has been steady, and only that much is subtracted.
+If over a second remains, no cutoff is provable, and the command fails before it deletes anything
+(`TestSpanDeletionThatBeganBeforeAClockStepNeedsAnExplicitCutoff`). The tester's two scripts required a success, so their copies also accept that failure.
