@@ -10,3 +10,6 @@
 and does not read a piece again while a lock still blocks it. [The design](../../transactions/backlogs-that-outlast-their-cause.md) has the options and the costs.
 
 **Tests.** `TestDelayedFreshScanPassesNoNewerRows` and `TestExcessScansOfOneGroupAreRefusedAndDelayNoOtherRequest` failed without it.
+
+**The script.** It passed 5 of 6 runs on 6 shared cores, where 17f167f2 failed or was too slow in all of 3. No scan failed in the sixth, but the p99 was 5.9 s, and earlier 13.9 s.
+That run has no counters. Those of a failing run on 4 cores show saturated cores, and almost no scan that was background work or needed a second page.
