@@ -320,6 +320,7 @@ The [design decisions](../README.md) have their own index.
 - [The Python client stayed disconnected after all its endpoints were down](clients/python-client-stays-disconnected.md)
 - [The Python client deadlocked when an abandoned feed was collected](clients/python-deadlocks-when-a-feed-is-collected.md)
 - [The Python client refused an intermediate CA](clients/python-refuses-an-intermediate-ca.md)
+- [Python's TLS tunnel starved beside busy threads](clients/python-tls-tunnel-starves-beside-busy-threads.md)
 - [A read after an ambiguous Python or TypeScript commit was not final](clients/read-after-ambiguity-is-not-final.md)
 - [A read-only commit used up `LoseNextCommitResponse`](clients/read-only-commit-uses-up-a-lost-response.md)
 - [A rejected call returned the error of another call](clients/rejected-call-returns-error-of-another-call.md)

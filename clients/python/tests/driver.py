@@ -174,6 +174,22 @@ def run_load(client: parakv.Client, request: Message) -> list[float]:
     return latencies
 
 
+def scan_beside_busy_thread(client: parakv.Client, request: Message) -> list[parakv.Row]:
+    """Each release of the interpreter's lock costs 0.1 s, as it does beside 20 busy threads."""
+    is_finished = False
+
+    def hold_interpreter() -> None:
+        while not is_finished:
+            pass
+
+    sys.setswitchinterval(0.1)
+    threading.Thread(target=hold_interpreter, daemon=True).start()
+    try:
+        return list(client.scan_rows(**decode_scan(request)))
+    finally:
+        is_finished = True
+
+
 def run_burst(client: parakv.Client, keys: list[bytes]) -> list[Message]:
     barrier = threading.Barrier(len(keys))
 
@@ -203,6 +219,8 @@ def run_request(client: parakv.Client, request: Message) -> Message:
             return encode_rows(client.get_rows(decode_keys(request), read_timestamp=read_timestamp))
         case "scan":
             return encode_rows(list(client.scan_rows(**decode_scan(request), read_timestamp=read_timestamp)))
+        case "scan_beside_busy_thread":
+            return encode_rows(scan_beside_busy_thread(client, request))
         case "snapshot":
             return {"timestamp": str(client.open_snapshot())}
         case "outcome":

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,10 @@ type serverIdentity struct {
 	lifetime time.Duration
 	// isCAIntermediate makes the client trust a CA whose own issuer it does not have.
 	isCAIntermediate bool
+	// otherNodeCount certificates with other serial numbers take turns with the server's, as behind a load balancer.
+	otherNodeCount int64
+	// turns, if set, has the certificate index of each handshake, and its last entry repeats. The server's is 0.
+	turns []int64
 	// makeList returns the content of the client's ca.crl.
 	makeList func(issuer *x509.Certificate) []byte
 }
@@ -57,6 +62,7 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 	for name, identity := range map[string]serverIdentity{
 		"node":           {role: node, address: address},
 		"intermediateCA": {role: node, address: address, isCAIntermediate: true},
+		"manyNodes":      {role: node, address: address, otherNodeCount: 7},
 		"anotherSerial":  {role: node, address: address, makeList: revoke(1, keepList)},
 		"anotherIssuer":  {role: node, address: address, makeList: revoke(serverSerial, renameIssuer(func(string) string { return "other" }))},
 	} {
@@ -88,6 +94,21 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 		e.waitForSuccess(run, makeGet(e.prefix))
 		checkNoError(e, os.WriteFile(filepath.Join(config.TLSDirectory, certs.RevocationFile), list, 0o600))
 		e.waitForFailure(run, makeGet(e.prefix))
+	}
+	cases["revokedAfterOtherNodes"] = func(e environment) {
+		// Only the Python client verifies a server on another connection than it uses.
+		e.requireLanguage("python")
+		checkRefusedServer(e, serverIdentity{role: node, address: address, makeList: revoke(serverSerial, keepList), otherNodeCount: 1, turns: []int64{1, 1, 0}})
+	}
+	cases["busyInterpreter"] = func(e environment) {
+		// TLS in Python code would wait for the interpreter's lock at each record.
+		e.requireLanguage("python")
+		rows := e.writeLargeRows(e.connectDirectly())
+		config, _ := e.startServer(serverIdentity{role: node, address: address}, callTimeout)
+		run := e.subject.startDriver(e, config)
+		e.runRequest(run, makeGet(e.prefix))
+		scan := request{Call: "scan_beside_busy_thread", Start: e.prefix, End: e.prefix + "z"}
+		e.checkEqual("the scan", e.runWithoutTimingOut(run, scan).Rows, rows)
 	}
 	cases["expiresWhileConnected"] = func(e environment) {
 		config, _ := e.startServer(serverIdentity{role: node, address: address, lifetime: 4 * time.Second}, 2*time.Second)
@@ -153,12 +174,24 @@ func (e environment) startServer(identity serverIdentity, timeout time.Duration)
 		checkNoError(e, err)
 		checkNoError(e, os.WriteFile(filepath.Join(clientDirectory, certs.CAFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: intermediate}), 0o600))
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		SerialNumber: big.NewInt(serverSerial), Subject: pkix.Name{CommonName: "server", OrganizationalUnit: []string{identity.role}},
-		NotBefore: authority.Certificate.NotBefore, NotAfter: time.Now().Add(cmp.Or(identity.lifetime, time.Hour)), IPAddresses: []net.IP{net.ParseIP(identity.address)},
-	}, authority.Certificate, key.Public(), key)
-	checkNoError(e, err)
-	proxy := &tcpProxy{TLS: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, NextProtos: []string{"h2"}}}
+	var handshakeCount atomic.Int64
+	notAfter := time.Now().Add(cmp.Or(identity.lifetime, time.Hour))
+	var certificates []*tls.Certificate
+	for index := range identity.otherNodeCount + 1 {
+		certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+			SerialNumber: big.NewInt(serverSerial + index), Subject: pkix.Name{CommonName: "server", OrganizationalUnit: []string{identity.role}},
+			NotBefore: authority.Certificate.NotBefore, NotAfter: notAfter, IPAddresses: []net.IP{net.ParseIP(identity.address)},
+		}, authority.Certificate, key.Public(), key)
+		checkNoError(e, err)
+		certificates = append(certificates, &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key})
+	}
+	proxy := &tcpProxy{TLS: &tls.Config{NextProtos: []string{"h2"}, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		handshakeIndex := handshakeCount.Add(1) - 1
+		if len(identity.turns) > 0 {
+			handshakeIndex = identity.turns[min(handshakeIndex, int64(len(identity.turns)-1))]
+		}
+		return certificates[handshakeIndex%int64(len(certificates))], nil
+	}}}
 	address := proxy.start(e, makeConfig(e.cluster).Endpoints[0])
 	return driverConfig{Endpoints: []string{address}, TLSDirectory: clientDirectory, TimeoutMilliseconds: timeout.Milliseconds()}, proxy
 }

@@ -5,7 +5,7 @@
 **Symptom.** With an intermediate CA as the only entry of `ca.crt`, every call was unavailable, although nodes and v0.1.1 accept
 that file.
 
-**Cause.** grpcio lets a chain end at any trusted certificate. The module `ssl`, which replaced its TLS, requires a self-signed
+**Cause.** grpcio lets a chain end at any trusted certificate. The module `ssl`, which now verifies servers, requires a self-signed
 one by default.
 
 **Fix.** `VERIFY_X509_PARTIAL_CHAIN`. TypeScript had the same default, and sets `allowPartialTrustChain`, which Node.js has from

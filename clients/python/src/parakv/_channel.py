@@ -2,6 +2,7 @@
 
 import math
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -12,14 +13,17 @@ import grpc
 
 from parakv._call_limits import MAX_MESSAGE_BYTES, CallLimits
 from parakv._errors import RequestError, convert_status
-from parakv._tls import TlsIdentity, TlsTunnel
+from parakv._tls import CONNECT_TIMEOUT_SECONDS, Server, TlsIdentity
 from parakv._worker import Worker
 
+_REPEATED_VERIFICATION_DELAY_SECONDS = 0.1
 _CHANNEL_OPTIONS = [
     ("grpc.enable_retries", 0),
     ("grpc.enable_http_proxy", 0),
     ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # This is grpcio's timeout of a connection attempt. The pool would replace the channel before the default ends.
+    ("grpc.min_reconnect_backoff_ms", int(1000 * CONNECT_TIMEOUT_SECONDS)),
     # Otherwise a replacement would share the socket that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
 ]
@@ -49,9 +53,14 @@ class Channel:
         self._endpoint = endpoint
         self._identity = identity
         self._worker = worker
-        self._tunnel: TlsTunnel | None = None
         self._channel: Any = None
+        # Those whose certificates self._channel trusts.
+        self._servers: frozenset[Server] = frozenset()
+        self._has_response = False
+        # The handle is None while a call waits for the verification.
         self._handle_by_call: dict[Call, Any] = {}
+        self._waiting_calls: list[tuple[Call, list[tuple[str, str]]]] = []
+        self._verification_delay_seconds = 0.0
         self._is_closed = False
 
     def list_calls(self) -> list[Call]:
@@ -63,19 +72,15 @@ class Channel:
         if self._is_closed:
             self.cancel_call(call, "the connection is closed")
             return
-        is_unary = isinstance(call.request, bytes)
         try:
-            self._channel = self._channel or self._open_channel()
-            method = self._channel.unary_unary(call.path).future if is_unary else self._channel.stream_stream(call.path)
-            timeout = None if math.isinf(call.limits.deadline) else call.limits.get_remaining_seconds()
-            handle = method(call.request, timeout=timeout, metadata=metadata, wait_for_ready=call.wait_for_ready)
-            self._handle_by_call[call] = handle
-            if is_unary:
-                handle.add_done_callback(lambda _: self._worker.submit_task(lambda: self._finish_call(call)))
+            if self._identity is not None and not self._servers:
+                if not self._waiting_calls:
+                    threading.Thread(
+                        target=self._fetch_servers, args=(self._identity,), name="parakv-tls", daemon=True
+                    ).start()
+                self._waiting_calls.append((call, metadata))
             else:
-                threading.Thread(
-                    target=self._read_stream, args=(call, handle), name="parakv-stream", daemon=True
-                ).start()
+                self._send_call(call, metadata)
         except Exception as error:
             # The process may lack a thread or a file descriptor, which must not end the worker.
             self.cancel_call(call, repr(error))
@@ -89,23 +94,65 @@ class Channel:
         call.read_permits.put(False)
         call.handle_result(convert_status("CANCELLED", cause))
 
+    def check_servers(self) -> None:
+        """Disconnect once a certificate that the channel trusts has expired or is revoked."""
+        for server in self._servers:
+            if self._identity is not None and (refusal := self._identity.find_refusal(server)):
+                self._disconnect(refusal)
+                return
+
     def close(self) -> None:
         self._is_closed = True
+        self._disconnect("the connection is closed")
+
+    def _disconnect(self, cause: str) -> None:
+        channel, self._channel, self._servers, self._has_response = self._channel, None, frozenset(), False
         for call in self.list_calls():
-            self.cancel_call(call, "the connection is closed")
-        if self._channel is not None:
-            self._channel.close()
-            self._channel = None
-        if self._tunnel is not None:
-            self._tunnel.close()
+            self.cancel_call(call, cause)
+        if channel is not None:
+            channel.close()
+
+    def _fetch_servers(self, identity: TlsIdentity) -> None:
+        """Runs on a thread of its own."""
+        time.sleep(self._verification_delay_seconds)
+        result: set[Server] | Exception
+        try:
+            result = identity.fetch_servers(self._endpoint)
+        except Exception as error:
+            result = error
+        self._worker.submit_task(lambda: self._finish_verification(identity, result))
+
+    def _finish_verification(self, identity: TlsIdentity, result: set[Server] | Exception) -> None:
+        waiting_calls, self._waiting_calls = self._waiting_calls, []
+        self._verification_delay_seconds = _REPEATED_VERIFICATION_DELAY_SECONDS
+        try:
+            if isinstance(result, Exception):
+                raise result
+            self._servers = identity.add_servers(self._endpoint, result)
+        except Exception as error:
+            self._disconnect(f"endpoint={self._endpoint}: {error}")
+        for call, metadata in waiting_calls:
+            if call in self._handle_by_call:
+                self.start_call(call, metadata)
 
     def _open_channel(self) -> Any:
         if self._identity is None:
             return grpc.insecure_channel(self._endpoint, _CHANNEL_OPTIONS)
-        self._tunnel = self._tunnel or TlsTunnel(self._endpoint, self._identity)
-        return grpc.insecure_channel(
-            self._tunnel.target, [*_CHANNEL_OPTIONS, ("grpc.default_authority", self._endpoint)]
-        )
+        trusted_pem = "".join(server.certificate_pem for server in self._servers).encode()
+        credentials = grpc.ssl_channel_credentials(trusted_pem, self._identity.key_pem, self._identity.certificate_pem)
+        return grpc.secure_channel(self._endpoint, credentials, _CHANNEL_OPTIONS)
+
+    def _send_call(self, call: Call, metadata: list[tuple[str, str]]) -> None:
+        self._channel = self._channel or self._open_channel()
+        is_unary = isinstance(call.request, bytes)
+        method = self._channel.unary_unary(call.path).future if is_unary else self._channel.stream_stream(call.path)
+        timeout = None if math.isinf(call.limits.deadline) else call.limits.get_remaining_seconds()
+        handle = method(call.request, timeout=timeout, metadata=metadata, wait_for_ready=call.wait_for_ready)
+        self._handle_by_call[call] = handle
+        if is_unary:
+            handle.add_done_callback(lambda _: self._worker.submit_task(lambda: self._finish_call(call)))
+        else:
+            threading.Thread(target=self._read_stream, args=(call, handle), name="parakv-stream", daemon=True).start()
 
     def _read_stream(self, call: Call, handle: Any) -> None:
         """Runs on a thread of its own, because grpcio has only a blocking read."""
@@ -121,10 +168,11 @@ class Channel:
         if handle is None:
             return
         if handle.code() == grpc.StatusCode.OK:
+            self._has_response = True
             call.handle_result(handle.result() if isinstance(call.request, bytes) else None)
             return
-        message = handle.details()
-        if self._tunnel is not None and handle.code() == grpc.StatusCode.UNAVAILABLE:
-            message = self._tunnel.failure or message
         status_details = dict(handle.trailing_metadata() or ()).get("grpc-status-details-bin", b"")
-        call.handle_result(convert_status(handle.code().name, message, status_details))
+        call.handle_result(convert_status(handle.code().name, handle.details(), status_details))
+        if self._servers and not self._has_response and handle.code() == grpc.StatusCode.UNAVAILABLE:
+            # A load balancer may have chosen a node whose certificate is not verified yet.
+            self._disconnect(handle.details())

@@ -109,6 +109,7 @@ class NodeConnection:
 
     def update_health(self) -> None:
         """Runs once per tick. Silence is counted in ticks, so that a stall of this process is not the node's."""
+        self._channel.check_servers()
         if self._probe is not None:
             self._silence_seconds += TICK_SECONDS
             self.is_serving = self.is_serving and self._silence_seconds < SILENCE_TIMEOUT_SECONDS
