@@ -2,6 +2,7 @@
 
 import json
 import random
+import ssl
 import sys
 import threading
 import time
@@ -174,20 +175,16 @@ def run_load(client: parakv.Client, request: Message) -> list[float]:
     return latencies
 
 
-def scan_beside_busy_thread(client: parakv.Client, request: Message) -> list[parakv.Row]:
-    """Each release of the interpreter's lock costs 0.1 s, as it does beside 20 busy threads."""
-    is_finished = False
-
-    def hold_interpreter() -> None:
-        while not is_finished:
-            pass
-
-    sys.setswitchinterval(0.1)
-    threading.Thread(target=hold_interpreter, daemon=True).start()
-    try:
-        return list(client.scan_rows(**decode_scan(request)))
-    finally:
-        is_finished = True
+def scan_with_profile(request: Message) -> list[parakv.Row]:
+    """Fail if the scan runs the module ssl for each TLS record, because each call waits for all busy threads."""
+    paths: list[str] = []
+    threading.setprofile(lambda frame, event, _: paths.append(frame.f_code.co_filename) if event == "call" else None)
+    with create_client() as client:
+        rows = list(client.scan_rows(**decode_scan(request)))
+    record_count = sum(len(row.value) for row in rows) >> 14
+    if paths.count(ssl.__file__) >= 2 * record_count:
+        raise AssertionError(f"ssl_call_count={paths.count(ssl.__file__)} for {record_count=}")
+    return rows
 
 
 def run_burst(client: parakv.Client, keys: list[bytes]) -> list[Message]:
@@ -219,8 +216,8 @@ def run_request(client: parakv.Client, request: Message) -> Message:
             return encode_rows(client.get_rows(decode_keys(request), read_timestamp=read_timestamp))
         case "scan":
             return encode_rows(list(client.scan_rows(**decode_scan(request), read_timestamp=read_timestamp)))
-        case "scan_beside_busy_thread":
-            return encode_rows(scan_beside_busy_thread(client, request))
+        case "scan_with_profile":
+            return encode_rows(scan_with_profile(request))
         case "snapshot":
             return {"timestamp": str(client.open_snapshot())}
         case "outcome":

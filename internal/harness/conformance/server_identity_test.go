@@ -100,15 +100,12 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 		e.requireLanguage("python")
 		checkRefusedServer(e, serverIdentity{role: node, address: address, makeList: revoke(serverSerial, keepList), otherNodeCount: 1, turns: []int64{1, 1, 0}})
 	}
-	cases["busyInterpreter"] = func(e environment) {
-		// TLS in Python code would wait for the interpreter's lock at each record.
+	cases["recordsBypassTheInterpreter"] = func(e environment) {
 		e.requireLanguage("python")
 		rows := e.writeLargeRows(e.connectDirectly())
 		config, _ := e.startServer(serverIdentity{role: node, address: address}, callTimeout)
-		run := e.subject.startDriver(e, config)
-		e.runRequest(run, makeGet(e.prefix))
-		scan := request{Call: "scan_beside_busy_thread", Start: e.prefix, End: e.prefix + "z"}
-		e.checkEqual("the scan", e.runWithoutTimingOut(run, scan).Rows, rows)
+		scan := request{Call: "scan_with_profile", Start: e.prefix, End: e.prefix + "z"}
+		e.checkEqual("the scan", e.runRequest(e.subject.startDriver(e, config), scan).Rows, rows)
 	}
 	cases["expiresWhileConnected"] = func(e environment) {
 		config, _ := e.startServer(serverIdentity{role: node, address: address, lifetime: 4 * time.Second}, 2*time.Second)

@@ -12,5 +12,9 @@ to 1,401 µs of CPU time instead of 923 to 996, in three alternating runs.
 design had been rejected on the wrong guess that grpcio accepts only a CA as a trust anchor. [The bug of the intermediate
 CA](python-refuses-an-intermediate-ca.md) disproved it.
 
-**Test.** `busyInterpreter` of `TestClientsAcceptOnlyUnrevokedNodes`. `manyNodes` and `revokedAfterOtherNodes` cover the new
-design behind a balancer.
+**Test.** `recordsBypassTheInterpreter` of `TestClientsAcceptOnlyUnrevokedNodes` counts the calls of `ssl`. A first version timed a
+scan beside one busy thread, and passed with the tunnel too. `manyNodes` and `revokedAfterOtherNodes` cover the new design behind
+a balancer.
+
+**Cost and limits.** With TLS and 16 threads, in three alternating runs on 3 busy cores, a batch takes 648 to 669 µs of CPU time, and
+a transaction 2,961 to 3,629. v0.1.1 takes 573 to 697 and 2,207 to 2,650.
