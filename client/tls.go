@@ -30,11 +30,8 @@ func requireNodeRole(config *tls.Config) *tls.Config {
 	verifyConnection := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		server := state.PeerCertificates[0]
-		role, err := certs.GetRole(server)
-		if err == nil && role != certs.RoleNode {
-			err = fmt.Errorf("subject=%q has role=%v, expected role=%v", server.Subject, role, certs.RoleNode)
-		}
-		if err != nil {
+		if role, _ := certs.GetRole(server); role != certs.RoleNode {
+			err := fmt.Errorf("subject=%q has role=%v, expected role=node, which is OU=parakv-node", server.Subject, role)
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
 		if verifyConnection == nil {
