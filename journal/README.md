@@ -148,6 +148,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Pacing by measured queueing](performance/pacing-by-queueing.md)
 - [Transfers beside the feed, scans and a continuous backup](performance/transfers-beside-bulk-readers.md)
 - [Mechanisms without a measured gain](performance/unproven-mechanisms.md)
+- [What the fixes after v0.1.1 cost the main job](performance/cost-of-the-fixes-after-v0.1.1.md)
 - [Where the time goes](performance/where-the-time-goes.md)
 - [What stands between the p99 and its target](performance/remaining-latency.md)
 - [Halving the work per transfer](performance/work-per-transfer.md)

@@ -10,7 +10,7 @@ import (
 )
 
 // Release is the number of the latest release in CHANGELOG.md.
-const Release = "v0.1.1"
+const Release = "v0.1.2"
 
 const shortRevisionLength = 7
 

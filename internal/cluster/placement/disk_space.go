@@ -33,7 +33,7 @@ func (s *LoadReport) checkDiskSpaceWithout(node kv.NodeID) error {
 		if report := s.groups[group.ID]; report != nil && group.ID != kv.SystemGroupID && hasNode(report.Voters, node) {
 			full := slices.DeleteFunc(slices.Clone(report.Voters), func(id kv.ReplicaID) bool { return !s.isDiskFull(id.Node()) })
 			if len(full) == 1 && full[0].Node() != node {
-				return fmt.Errorf("group %d would refuse puts and adds without node %d, because the disk of node %d is nearly full or has lost its rows", group.ID, node, full[0].Node())
+				return fmt.Errorf("%s would refuse puts and adds without node %d, because the disk of node %d is nearly full or has lost its rows", describeGroup(group.ID), node, full[0].Node())
 			}
 		}
 	}

@@ -64,7 +64,7 @@ func (s *LoadReport) checkMajoritiesWithout(node kv.NodeID) error {
 		report := s.groups[group.ID]
 		if report == nil {
 			if hasNode(group.Replicas, node) {
-				return fmt.Errorf("group %d has a replica on node %d and no reachable leaseholder", group.ID, node)
+				return fmt.Errorf("%s has a replica on node %d and no reachable leaseholder", describeGroup(group.ID), node)
 			}
 			continue
 		}
@@ -75,7 +75,7 @@ func (s *LoadReport) checkMajoritiesWithout(node kv.NodeID) error {
 		for _, id := range slices.Concat(report.Voters, group.Replicas) {
 			isBehind := !isSilent && slices.Contains(report.Voters, id) && !slices.Contains(report.HealthyVoters, id)
 			if peer := s.Directory.FindNode(id.Node()); peer == nil || (peer.Zone != s.Directory.FindNode(node).Zone && (isBehind || !s.isAvailable(peer.ID))) {
-				return fmt.Errorf("group %d would have no majority without node %d, because its replica on node %d is unreachable, behind or draining", group.ID, node, id.Node())
+				return fmt.Errorf("%s would have no majority without node %d, because its replica on node %d is unreachable, behind or draining", describeGroup(group.ID), node, id.Node())
 			}
 		}
 	}
@@ -108,4 +108,12 @@ func (s *LoadReport) IsUnreferenced(node kv.NodeID) bool {
 		}
 	}
 	return true
+}
+
+// describeGroup names a group as `parakv status` does.
+func describeGroup(id kv.GroupID) string {
+	if id == kv.SystemGroupID {
+		return "the system group"
+	}
+	return fmt.Sprint("group ", id)
 }
