@@ -74,6 +74,14 @@ func TestNodeRefusesMisnamedAndTruncatedGrants(t *testing.T) {
 	testcheck.CheckErrorText(t, startAndStopNode(t, dataDirectory, tlsDirectory), "like an incomplete copy")
 }
 
+func TestGrantsThatARunningNodeLoadsAreRecorded(t *testing.T) {
+	cluster := startTLSCluster(t)
+	writeGrants(t, cluster.nodeDirectory, testGrants)
+	waitUntil(t, func() error {
+		return getError(os.Stat(filepath.Join(cluster.GetConfig(0).DataDirectory, "loaded-"+access.GrantsFile)))
+	})
+}
+
 func TestRefusedHTTPSConnectionIsAudited(t *testing.T) {
 	cluster := startClusterWithGrants(t)
 	if cluster.getHTTP(cluster.authority.NewClientConfig(""), "/metrics") == nil {

@@ -65,7 +65,6 @@ func (s *Server) reloadGrants(ctx context.Context) {
 		if hasChanged {
 			s.logGrants()
 		}
-		s.recordAccessFiles()
 		s.hasInvalidGrants.Store(err != nil)
 		if err == nil {
 			loggedFailure = ""

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/network/certs"
 	"github.com/lemonfield-pay/parakv/internal/server/access"
 )
@@ -21,7 +23,7 @@ const (
 	disabledSuffix = ".disabled"
 )
 
-// accessRecords is the state of the copies. Only Listen, and then reloadGrants, use it.
+// accessRecords is the state of the copies. Only Listen, and then keepAccessFilesRecorded, use it.
 type accessRecords struct {
 	contentByName map[string]string
 	isFailing     bool
@@ -62,6 +64,13 @@ func (s *Server) requireRecordedAccessFiles() error {
 	}
 	s.recordAccessFiles()
 	return nil
+}
+
+// keepAccessFilesRecorded runs until ctx ends. It has its own goroutine, so that a stalled data disk delays no reload.
+func (s *Server) keepAccessFilesRecorded(ctx context.Context) {
+	for timers.SleepFor(ctx, grantsPollInterval) == nil {
+		s.recordAccessFiles()
+	}
 }
 
 // recordAccessFiles updates the copies. A full disk must not stop the node, so the next call repeats a failed write.

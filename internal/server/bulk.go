@@ -30,23 +30,27 @@ func (s *bulkService) ListRanges(ctx context.Context, request *parakvv1.ListRang
 	if err != nil {
 		return nil, err
 	}
-	layout, response, byteCount := d.node.GetDirectory(), &parakvv1.ListRangesResponse{}, 0
-	// A boundary that the caller may not read must affect neither the start nor the end of a page.
-	caller, firstIndex := access.GetCaller(ctx), layout.FindRangeIndex(request.Start)
-	for firstIndex > 0 && !caller.MayRead(layout.Ranges[firstIndex].Start) {
+	return buildRangePage(d.node.GetDirectory(), request.Start, access.GetCaller(ctx).MayRead, rangePageBytes), nil
+}
+
+// buildRangePage lets no boundary that the caller may not read affect the start or the end of the page.
+func buildRangePage(layout *directory.Directory, start []byte, mayRead func(key []byte) bool, pageBytes int) *parakvv1.ListRangesResponse {
+	firstIndex := layout.FindRangeIndex(start)
+	for firstIndex > 0 && !mayRead(layout.Ranges[firstIndex].Start) {
 		firstIndex--
 	}
+	response, byteCount := &parakvv1.ListRangesResponse{}, 0
 	for _, keyRange := range layout.Ranges[firstIndex:] {
-		if len(keyRange.Start) > 0 && !caller.MayRead(keyRange.Start) {
+		if len(keyRange.Start) > 0 && !mayRead(keyRange.Start) {
 			continue
 		}
-		if byteCount += len(keyRange.Start) + rangeOverheadBytes; byteCount > rangePageBytes {
+		if byteCount += len(keyRange.Start) + rangeOverheadBytes; byteCount > pageBytes {
 			response.NextStart = keyRange.Start
 			break
 		}
 		response.Ranges = append(response.Ranges, &parakvv1.RangeStart{Start: keyRange.Start, GroupId: uint32(keyRange.Group)})
 	}
-	return response, nil
+	return response
 }
 
 func (s *bulkService) HoldHistory(ctx context.Context, request *parakvv1.HoldHistoryRequest) (*parakvv1.HoldHistoryResponse, error) {

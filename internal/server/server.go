@@ -173,6 +173,7 @@ func (s *Server) Run(ctx context.Context) error {
 	if s.credentials != nil {
 		services.Go(func() { s.reloadCertificates(storeCtx) })
 		services.Go(func() { s.reloadGrants(storeCtx) })
+		services.Go(func() { s.keepAccessFilesRecorded(storeCtx) })
 	}
 	stopAuditLog := s.startAuditLog()
 	services.Go(func() {

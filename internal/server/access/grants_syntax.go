@@ -17,8 +17,8 @@ const (
 
 var (
 	permittedTags = []string{"!!binary", "!!str", "!!seq", "!!map", "!!null"}
-	// bareTagPattern matches the tag "!", of which the parser leaves no trace, and the same text in strings and comments.
-	bareTagPattern = regexp.MustCompile(`!(\s)`)
+	// bareTagPattern matches the tag "!", also as "!<!>", of which the parser leaves no trace, and the same text in strings and comments.
+	bareTagPattern = regexp.MustCompile(`!([\s>\x{85}\x{2028}\x{2029}])`)
 	// splitWordPattern matches a prefix and its comment if they read as one text, like `user #1/`.
 	splitWordPattern = regexp.MustCompile(`[\pL\pN]\n#\S`)
 )
@@ -61,7 +61,7 @@ func (s grantsSyntax) visitNode(node *yaml.Node) error {
 // checkPrefix takes a scalar and its decoded text.
 func (s grantsSyntax) checkPrefix(node *yaml.Node, prefix string) error {
 	switch isQuoted := node.Style&quotedStyles != 0; {
-	case prefix == "" && (!isQuoted || node.Value != ""):
+	case prefix == "" && (!isQuoted || node.Tag == "!!binary"):
 		return errors.New(`the prefix is empty; put it in quotes, or write "" for all keys`)
 	case node.Anchor != "" && !s.aliasNames[node.Anchor]:
 		return fmt.Errorf(`"&%s" is a YAML anchor that nothing refers to; remove it, or put the prefix in quotes`, node.Anchor)

@@ -6,8 +6,8 @@
 
 **Cause.** The page began at the real range of `start`, and was filtered afterwards.
 
-**Fix.** The service skips hidden boundaries before it selects the start and the end of a page. `redactRanges` is gone, and with it the test of its `next_start`.
+**Fix.** The service skips hidden boundaries before it selects the start and the end of a page. `redactRanges` is gone.
 
 **Elsewhere.** `OpenSnapshot` does not check its spans. It returns only a timestamp, and can make a stalled commit retry. Refusing foreign spans would not help, since no spans means all keys and restricted programs rely on that. Narrowing them to the grant would make the timestamp stale for a service that receives it. The guide lists this with the other effects of load.
 
-**Test.** `TestPagesOfRangesDoNotDependOnHiddenBoundaries`.
+**Tests.** `TestPagesOfRangesDoNotDependOnHiddenBoundaries`, `TestNextPageOfRangesStartsAtAReadableKey`.

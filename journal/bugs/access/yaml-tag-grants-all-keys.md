@@ -6,7 +6,7 @@
 
 **Cause.** YAML reads `!lock/` as a tag on an empty scalar, the decoder ignores unknown tags, and the empty prefix is every key. Only a null was refused.
 
-**Fix.** `grantsSyntax` refuses YAML whose meaning differs from its text: unknown tags anywhere, an empty prefix without quotes, an anchor without an alias, a block that adds line breaks, and `user #1/`. The parser leaves no trace of the bare tag in `- ! x`. Looking it up by line and column would have to repeat the parser's rules for line breaks and properties, so the text is parsed a second time with each `! ` changed to a named tag.
+**Fix.** `grantsSyntax` refuses YAML whose meaning differs from its text: unknown tags anywhere, an empty prefix without quotes, an anchor without an alias, a block that adds line breaks, and `user #1/`. The parser leaves no trace of the bare tag in `- ! x`. Looking it up by line and column would have to repeat the parser's rules for line breaks and properties, so the text is parsed a second time with each `! ` changed to a named tag. A second tester found three spellings that still passed, `!<!> x`, `!` before U+0085 and `!!binary ''`, which are refused too.
 
 A changed file loads once two polls agree. That does not cover a copy that stopped, so a file that ends within an unquoted prefix is refused if that prefix adds keys. The comparison needs the previous grants, which a restart takes from [the node's copy](node-starts-without-its-access-files.md).
 
