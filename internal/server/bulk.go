@@ -30,17 +30,17 @@ func (s *bulkService) ListRanges(ctx context.Context, request *parakvv1.ListRang
 	if err != nil {
 		return nil, err
 	}
-	return buildRangePage(d.node.GetDirectory(), request.Start, access.GetCaller(ctx).MayRead, rangePageBytes), nil
+	layout := d.node.GetDirectory()
+	return buildRangePage(layout.Ranges, layout.FindRangeIndex(request.Start), access.GetCaller(ctx).MayRead, rangePageBytes), nil
 }
 
 // buildRangePage lets no boundary that the caller may not read affect the start or the end of the page.
-func buildRangePage(layout *directory.Directory, start []byte, mayRead func(key []byte) bool, pageBytes int) *parakvv1.ListRangesResponse {
-	firstIndex := layout.FindRangeIndex(start)
-	for firstIndex > 0 && !mayRead(layout.Ranges[firstIndex].Start) {
+func buildRangePage(ranges []directory.Range, firstIndex int, mayRead func(key []byte) bool, pageBytes int) *parakvv1.ListRangesResponse {
+	for firstIndex > 0 && !mayRead(ranges[firstIndex].Start) {
 		firstIndex--
 	}
 	response, byteCount := &parakvv1.ListRangesResponse{}, 0
-	for _, keyRange := range layout.Ranges[firstIndex:] {
+	for _, keyRange := range ranges[firstIndex:] {
 		if len(keyRange.Start) > 0 && !mayRead(keyRange.Start) {
 			continue
 		}

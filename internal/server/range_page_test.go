@@ -9,17 +9,15 @@ import (
 )
 
 func TestNextPageOfRangesStartsAtAReadableKey(t *testing.T) {
-	layout := &directory.Directory{}
+	var ranges []directory.Range
 	for _, start := range []string{"", "a/secret", "b/1", "b/2", "c/secret", "d/1", "e/secret"} {
-		layout.Ranges = append(layout.Ranges, directory.Range{Start: []byte(start)})
+		ranges = append(ranges, directory.Range{Start: []byte(start)})
 	}
 	mayRead := func(key []byte) bool { return !bytes.HasSuffix(key, []byte("secret")) }
-	for start, expected := range map[string][]string{
-		"": {"", "b/1"}, "a/z": {"", "b/1"}, "b/1": {"b/1", "b/2"}, "b/2": {"b/2", "d/1"}, "c/z": {"b/2", "d/1"}, "d/1": {"d/1", ""}, "f": {"d/1", ""},
-	} {
-		page := buildRangePage(layout, []byte(start), mayRead, rangeOverheadBytes+len("b/1"))
+	for firstIndex, expected := range [][]string{{"", "b/1"}, {"", "b/1"}, {"b/1", "b/2"}, {"b/2", "d/1"}, {"b/2", "d/1"}, {"d/1", ""}, {"d/1", ""}} {
+		page := buildRangePage(ranges, firstIndex, mayRead, rangeOverheadBytes+len("b/1"))
 		if len(page.Ranges) != 1 || !slices.Equal([]string{string(page.Ranges[0].Start), string(page.NextStart)}, expected) {
-			t.Errorf("start=%q has page=%v, expected one range and the next start, %q", start, page, expected)
+			t.Errorf("first_index=%d has page=%v, expected one range and the next start, %q", firstIndex, page, expected)
 		}
 	}
 }
