@@ -10,24 +10,17 @@ import (
 // Each node observes the steps of cluster time while it runs. The leaseholder of the system group
 // stores them in the directory, for the nodes that start later and for the rules that are set later.
 
-const (
-	// Steps are stored once their sum reaches minStoredStep, or minStoredStepWithoutRules while no row expires.
-	// The first exceeds the difference between two nodes' observations of one step.
-	minStoredStep             = 100 * time.Millisecond
-	minStoredStepWithoutRules = 3 * time.Second
-)
+// minStoredStep is the sum from which steps are stored. It exceeds the difference between two nodes' observations of one step.
+const minStoredStep = 100 * time.Millisecond
 
 // StoreClockStepsIfDue is for the leaseholder of the system group.
 func (d *Deleter) StoreClockStepsIfDue() {
 	current, observed := d.loop.Directory, d.loop.Liveness.GetStepHistory()
-	if d.isStoringSteps || len(observed) == 0 {
+	// Without a rule, the step of a failover need not change the directory at once: cluster time first slows to absorb it.
+	if d.isStoringSteps || len(observed) == 0 || (len(current.ExpiryRules) == 0 && d.loop.Liveness.IsAheadOfWallClocks()) {
 		return
 	}
-	minSum := minStoredStep
-	if len(current.ExpiryRules) == 0 {
-		minSum = minStoredStepWithoutRules
-	}
-	if observed.ListStepsAfter(current.GetClockSteps().GetEnd()).SumDurations() < minSum {
+	if observed.ListStepsAfter(current.GetClockSteps().GetEnd()).SumDurations() < minStoredStep {
 		return
 	}
 	d.isStoringSteps = true

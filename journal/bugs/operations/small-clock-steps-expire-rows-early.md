@@ -16,5 +16,8 @@ its rule.
 **Test.** `TestSmallStepsOfClusterTimeAddNoAge` and `TestRuleThatIsSetAfterTwoDistantStepsDiscountsBoth` failed before. The original script
 passes.
 
-**Cost.** A failover delays expiry by its step, and causes one directory change if there is a rule. Without a rule, up to 3 s of steps are
-only in memory, and are lost if all replicas of the system group restart. Retentions still count the small steps.
+A tester of the fix lost a step of 2.5 s in a restart of all nodes, because a cluster without a rule stored only sums from 3 s on. Now every
+cluster stores them (`TestRuleThatIsSetAfterASmallStepAndARestartDiscountsTheStep`).
+
+**Cost.** A failover delays expiry by its step, and causes one directory change, which without a rule waits until the step is absorbed. A step is lost if all nodes fail before that change, within
+about 0.2 s. Retentions still count the small steps.

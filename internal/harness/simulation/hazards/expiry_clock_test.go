@@ -48,6 +48,19 @@ func TestSmallStepsOfClusterTimeAddNoAge(t *testing.T) {
 	}
 }
 
+func TestRuleThatIsSetAfterASmallStepAndARestartDiscountsTheStep(t *testing.T) {
+	const age = 10 * time.Second
+	s := startScript(t)
+	writtenAt := s.cluster.Now()
+	s.commitBatch(makePut("bob/row", "1"))
+	s.stepWallClocks(2500 * time.Millisecond)
+	crashHosts(s.cluster.Hosts...)
+	s.runFor(time.Second)
+	s.restartHosts(s.cluster.Hosts...)
+	s.setExpiryRule(age)
+	s.requireLifetime(writtenAt, age)
+}
+
 func TestRuleThatIsSetAfterTwoDistantStepsDiscountsBoth(t *testing.T) {
 	const age = 10 * time.Second
 	s := startScriptWithShortRetention(t)
