@@ -223,6 +223,9 @@ func (c *creation) writePart(ctx context.Context, part Part) error {
 	}
 	writer := &partWriter{creation: c, part: part}
 	err = writer.writeFiles(leased)
+	if err == nil {
+		err = c.cluster.CheckNoAbandonment(leased, c.manifest.SnapshotTimestamp)
+	}
 	// No renewal may follow the release by the last part.
 	hold.StopRenewals()
 	if err != nil {

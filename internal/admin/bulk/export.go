@@ -56,6 +56,9 @@ func (c *Cluster) Export(ctx context.Context, options ExportOptions) (Totals, er
 		export = e.exportUnordered
 	}
 	err = export(ctx, ranges.SplitSpan(options.Span, exportPartCount))
+	if err == nil {
+		err = c.CheckNoAbandonment(ctx, options.Snapshot.GetTimestamp())
+	}
 	return e.tracker.GetTotals(), cmp.Or(err, ctx.Err())
 }
 

@@ -37,11 +37,18 @@ func MakeHistoryID(abandonedAt hlc.Timestamp, random uint64) uint64 {
 // GetAbandonmentTime returns a timestamp above every commit that an abandonment may have lost, or zero.
 func (d *Directory) GetAbandonmentTime() (latest hlc.Timestamp) {
 	for _, abandonment := range d.Abandonments {
-		if abandonment.HistoryID%2 == 0 {
+		if abandonment.hasTime() {
 			latest = max(latest, hlc.Timestamp(abandonment.HistoryID|hlc.MaxNodeID))
 		}
 	}
 	return latest
+}
+
+func (a *Abandonment) hasTime() bool { return a.HistoryID%2 == 0 }
+
+// HasAbandonmentTime reports whether GetAbandonmentTime covers an abandonment of node.
+func (d *Directory) HasAbandonmentTime(node kv.NodeID) bool {
+	return slices.ContainsFunc(d.Abandonments, func(a Abandonment) bool { return a.hasTime() && slices.Contains(a.Nodes, node) })
 }
 
 // RecordAbandonment returns the successor of d that has abandoned nodes.

@@ -76,7 +76,7 @@ func (t *Tracker) AddAbandonment(node kv.NodeID) bool {
 }
 
 // GetAbandonmentHorizon returns a timestamp above every commit that an abandonment may have lost, or zero.
-// Unlike the directory, it includes the abandonments that are not recorded yet. It is safe for any goroutine.
+// Unlike the directory, it includes the abandonments that are not recorded yet, or without a time. It is safe for any goroutine.
 func (t *Tracker) GetAbandonmentHorizon() hlc.Timestamp {
 	return hlc.Timestamp(t.abandonmentHorizon.Load())
 }
@@ -85,8 +85,11 @@ func (t *Tracker) GetAbandonmentHorizon() hlc.Timestamp {
 func (t *Tracker) updateAbandonmentHorizon() {
 	horizon, recorded := t.directory.GetAbandonmentTime(), t.directory.ListAbandonedNodes()
 	for _, node := range t.abandonedNodes {
-		if p := t.getOrCreatePeer(node); !slices.Contains(recorded, node) {
+		p := t.getOrCreatePeer(node)
+		if !slices.Contains(recorded, node) {
 			p.abandonedAt = cmp.Or(p.abandonedAt, t.config.Clock.Peek())
+		}
+		if !t.directory.HasAbandonmentTime(node) {
 			horizon = max(horizon, p.abandonedAt)
 		}
 	}

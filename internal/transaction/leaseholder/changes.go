@@ -69,7 +69,7 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 // respondWithChanges follows the read, because the store's horizon rises concurrently.
 func (l *Leaseholder) respondWithChanges(caller eventloop.Caller, after hlc.Timestamp, result *wire.ChangesResult) {
 	if result.Horizon != 0 {
-		result.Horizon = max(result.Horizon, l.state.GetHorizons().Change, l.Context.Directory.Maintenance.HistoryStart, l.Context.Directory.GetAbandonmentTime())
+		result.Horizon = max(result.Horizon, l.state.GetHorizons().Change, l.Context.Directory.Maintenance.HistoryStart, l.getAbandonmentHorizon())
 	}
 	if after < result.Horizon {
 		result = &wire.ChangesResult{Horizon: result.Horizon}
@@ -96,4 +96,13 @@ func (l *Leaseholder) findResolvedTimestamp(spans kv.SpanSet, now hlc.Timestamp,
 		}
 	}
 	result.BlockingKey = bytes.Clone(result.BlockingKey)
+}
+
+// getAbandonmentHorizon is final for a feed. While an abandonment is not recorded, reads of changes stall instead.
+func (l *Leaseholder) getAbandonmentHorizon() hlc.Timestamp {
+	d := l.Context.Directory
+	if l.lacksAbandonment(d.ListAbandonedNodes()) {
+		return d.GetAbandonmentTime()
+	}
+	return max(d.GetAbandonmentTime(), l.Context.Liveness.GetAbandonmentHorizon())
 }

@@ -12,3 +12,7 @@ those of the system group, drops the messages of a peer that knows more abandonm
 **Test.** `TestAbandonmentEndsTheEarlierSnapshots` failed before. The original script passes.
 
 **Cost.** The history before an abandonment cannot be read.
+
+A tester then ran it with one node on v0.1.1, which serves such reads and records no time. A later node now keeps the time at which it learned of
+such an abandonment, and a backup or export asks one at its end (`TestNodeKeepsTheTimeOfAnAbandonmentThatAnEarlierReleaseRecords`,
+`TestAbandonmentIsFoundBehindANodeOfAnEarlierRelease`). That time is not durable, and a client's own snapshot has no such check.

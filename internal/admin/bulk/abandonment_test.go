@@ -1,0 +1,42 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+type fixedStateNode struct {
+	parakvv1.UnimplementedBulkServer
+	state *parakvv1.GetRestoreResponse
+}
+
+func (n fixedStateNode) GetRestore(context.Context, *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
+	return n.state, nil
+}
+
+func TestAbandonmentIsFoundBehindANodeOfAnEarlierRelease(t *testing.T) {
+	cluster := &Cluster{Config: Config{Pool: &adminclient.Pool{}}}
+	defer cluster.Pool.Close()
+	for _, state := range []*parakvv1.GetRestoreResponse{{}, {ClusterTime: 30, AbandonmentTimestamp: 20}} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testcheck.RequireNoError(t, err)
+		server := grpc.NewServer()
+		parakvv1.RegisterBulkServer(server, fixedStateNode{state: state})
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		cluster.addresses = append(cluster.addresses, listener.Addr().String())
+	}
+	if err := cluster.CheckNoAbandonment(t.Context(), 10); !errors.Is(err, client.ErrHistoryExpired) {
+		t.Errorf("error=%v, expected ErrHistoryExpired", err)
+	}
+	testcheck.RequireNoError(t, cluster.CheckNoAbandonment(t.Context(), 25))
+}
