@@ -99,6 +99,13 @@ func (t *Tracker) getWallClockLead() time.Duration {
 	return max(t.config.ReadWallClock().Sub(time.UnixMicro(int64(t.config.Clock.Peek().Microseconds()))), 0)
 }
 
+// IsAbsorbingStep reports whether a small step may have put cluster time ahead of the wall clocks, so that it runs slow.
+func (t *Tracker) IsAbsorbingStep() bool {
+	t.stepDetector.mutex.Lock()
+	defer t.stepDetector.mutex.Unlock()
+	return t.stepDetector.smallStepLead > wallTolerance
+}
+
 // limitSmallStepLead returns smallStepLead, after bounding it by the whole lead.
 func (d *stepDetector) limitSmallStepLead(wallLead time.Duration) time.Duration {
 	d.mutex.Lock()

@@ -329,9 +329,6 @@ func (t *Tracker) GetLastHeartbeatTime(node kv.NodeID) time.Duration {
 // HasEverReplied reports whether node has replied to a heartbeat of this run.
 func (t *Tracker) HasEverReplied(node kv.NodeID) bool { return t.getOrCreatePeer(node).repliedAt != 0 }
 
-// IsAheadOfWallClocks reports whether cluster time runs slow, because it leads them all.
-func (t *Tracker) IsAheadOfWallClocks() bool { return t.wallLead > wallTolerance }
-
 // followWallClocks advances cluster time to the slowest of this node's wall
 // clock and those of its peers in other zones, so no single clock or zone can
 // drag it ahead. It slows cluster time while that is ahead of them all.
@@ -351,7 +348,7 @@ func (t *Tracker) followWallClocks(now, slew time.Duration) {
 	t.wallLead = getUnixTime(t.config.Clock.Peek()) - max(fastest, own)
 	t.GetClockStep()
 	t.smallStepLead = t.stepDetector.limitSmallStepLead(t.wallLead)
-	if t.IsAheadOfWallClocks() {
+	if t.wallLead > wallTolerance {
 		t.config.Clock.LowerOffset(slew)
 	}
 	t.updateAbandonmentHorizon()

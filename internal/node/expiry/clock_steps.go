@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -16,11 +17,16 @@ const minStoredStep = 100 * time.Millisecond
 // StoreClockStepsIfDue is for the leaseholder of the system group.
 func (d *Deleter) StoreClockStepsIfDue() {
 	current, observed := d.loop.Directory, d.loop.Liveness.GetStepHistory()
-	// Without a rule, the step of a failover need not change the directory at once: cluster time first slows to absorb it.
-	if d.isStoringSteps || len(observed) == 0 || (len(current.ExpiryRules) == 0 && d.loop.Liveness.IsAheadOfWallClocks()) {
+	if d.isStoringSteps || len(observed) == 0 {
 		return
 	}
-	if observed.ListStepsAfter(current.GetClockSteps().GetEnd()).SumDurations() < minStoredStep {
+	unstored := observed.ListStepsAfter(current.GetClockSteps().GetEnd())
+	if unstored.SumDurations() < minStoredStep {
+		return
+	}
+	// Without a rule, the steps of failovers and expired promises can wait: cluster time slows to absorb them.
+	isLarge := func(step hlc.Step) bool { return step.Duration >= minStoredStep }
+	if len(current.ExpiryRules) == 0 && (d.loop.Liveness.IsAbsorbingStep() || !slices.ContainsFunc(unstored, isLarge)) {
 		return
 	}
 	d.isStoringSteps = true
