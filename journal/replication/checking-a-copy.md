@@ -14,6 +14,23 @@ Only the last was built.
 | An ordinary pass before the lease | It needs all three voters, waits for old locks, omits recent outcomes, and reads the whole group after each short outage |
 | **The pages of verification, between the copy and one voter** | |
 
+## Cost
+
+`BenchmarkRebuild -rebuild-bytes 800000000 -rate 2000`, with three nodes and the load on four cores, alternately. Other work kept the machine's load average at 35 to 60.
+
+| | v0.1.1 | With the comparison |
+|---|---|---|
+| Rebuild of about 1 GB | 12.5, 12.0 and 8.6 s | 30.0, 21.9 and 15.8 s |
+| CPU time of the receiver | 14, 15 and 12 s | 33, 28 and 21 s |
+| p99 during the rebuild | 48, 37 and 35 ms | 70, 39 and 31 ms |
+| Catch-up after a restart | 1.1, 0.9 and 1.6 s | 3.1, 0.7 and 1.0 s |
+| Peak memory of a node | 1.5 to 1.6 GB | 2.4 to 2.5 GB |
+
+So a rebuild takes about twice as long where the cores are the limit: blocks are copied undecoded, but both replicas decode and hash each row. The memory was not traced; the pages do pass through the block cache.
+No comparison runs without a copy. The main job was not measured for this change.
+
+A checked load with values of up to 1 MiB went through 60 copies from kills, wipes and moves. No commit failed, no read was wrong, and `parakv verify` found nothing.
+
 ## Decisions
 
 - **The comparison is the last phase of the row gap.** So the existing rules keep the replica from serving, from collecting garbage and from replacing a voter, also after a restart. Its progress is saved like that of the streams.

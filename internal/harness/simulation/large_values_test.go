@@ -13,8 +13,11 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-// kindDocument is written only by writeLargeValues, and read only by the final audit.
+// kindDocument is written only by writeLargeValues, and read only by auditDocuments.
 const kindDocument keyKind = "document"
+
+// maxDocumentCount is the number of such keys in a partition.
+const maxDocumentCount = 4
 
 // createLargeValue returns a size close to a power of two from 4 KiB to 1 MiB. The thresholds of the
 // store, the log and their memory pools are such powers, and a batch of these values passes the higher ones.
@@ -32,11 +35,27 @@ func (c *client) createLargeValue() string {
 func (c *client) writeLargeValues(end time.Duration) {
 	for c.cluster.now < end {
 		operations := []history.Operation{c.createMarker()}
-		for number := range sampleElement(c.random, 1, 2, 4) {
+		for number := range sampleElement(c.random, 1, 2, maxDocumentCount) {
 			operations = append(operations, history.Operation{Type: history.OperationPut, Key: formatKey(c.samplePartition(), kindDocument, number), Value: c.createLargeValue()})
 		}
 		c.commitBatchWithTimeout(operations, normalTimeout)
 		c.task.sleep(c.random.sampleDuration(20*time.Millisecond, 200*time.Millisecond))
+	}
+}
+
+// auditDocuments reads the large values and deletes them. The scan of auditStore starts again
+// after each short timeout, so it might never get past all their pages.
+func (c *client) auditDocuments() {
+	for partition := range c.scenario.partitionCount {
+		scan := history.Scan{Start: formatKey(partition, kindDocument, 0), End: formatKey(partition, kindDocument, maxDocumentCount)}
+		for !c.scanPages(c.beginAttempt(), scan, 0, readOptions{invoked: c.cluster.now}) {
+			c.task.sleep(retryInterval)
+		}
+		var deletions []history.Operation
+		for number := range maxDocumentCount {
+			deletions = append(deletions, history.Operation{Type: history.OperationDelete, Key: formatKey(partition, kindDocument, number)})
+		}
+		c.commitWithRetries(deletions)
 	}
 }
 
@@ -79,14 +98,18 @@ func TestLargeValueSeedsKeepEveryRow(t *testing.T) {
 	const stride = 8
 	trace := openTrace(t)
 	runSeeds(stride, func(seed uint64) {
-		// The seed's sizes are scaled down for values of a few bytes. Only the retained log stays small, which forces copies.
+		// The seed's sizes are scaled down for values of a few bytes.
 		s := generateScenario(seed)
 		s.config.Settings.CopyBytesPerSecond, s.config.Settings.MaxRangeBytes = 0, 0
-		s.config.SnapshotChunkBytes, s.config.CheckpointLogBytes, s.config.RetainedLogBytes = 0, 0, 16<<10
+		if seed/stride%2 == 0 {
+			// With small chunks or checkpoint intervals, no large row is still buffered in the midst of a stream.
+			s.config.SnapshotChunkBytes, s.config.CheckpointLogBytes, s.config.RetainedLogBytes = 0, 0, 16<<10
+		}
 		_, err := s.runWith(trace, func(r *run) error {
 			err := errors.Join(r.cluster.WaitUntilConverged(startupTimeout), r.runClient(clientTimeout, (*client).openAccounts))
 			for _, phase := range []func() error{
 				r.executeLargeValueRound,
+				func() error { return r.runClient(clientTimeout, (*client).auditDocuments) },
 				func() error { return r.runClient(clientTimeout, (*client).auditStore) },
 				r.checkHistory,
 			} {

@@ -12,4 +12,7 @@ The simulation poisons freed memory, but its values were all small.
 
 **Test.** `TestExportKeepsItsRowsWhenLaterWritesReuseTheBuffer` exported 1 of 4 rows before.
 
+`TestLargeValueSeedsKeepEveryRow` brings such values into the simulation. With the seeds' own small chunks and checkpoint intervals and with random flushes, it found the bug only by luck.
+So half of its seeds use the default sizes, and a source flushes in the midst of its streams. With poisoning, three of its first eight seeds then failed without the fix.
+
 **Cost.** A stream copies the large buffered rows of its spans once.
