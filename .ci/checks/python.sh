@@ -21,4 +21,4 @@ rm -rf build
 cp tests/*.py ../../examples/python/transfer.py "$consumer_directory"
 cd "$consumer_directory"
 bin/pip --isolated install --no-index ./parakv-*.whl
-bin/python -m unittest test_arguments test_revocation
+bin/python -m unittest test_arguments test_exit test_revocation

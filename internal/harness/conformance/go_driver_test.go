@@ -33,9 +33,10 @@ func startGoDriver(t testing.TB, config driverConfig) driver {
 		Endpoints: config.Endpoints, TLSDirectory: config.TLSDirectory, RequestTimeout: timeout, TransactionTimeout: timeout,
 		DisableDiscovery: isProxied || config.DisablesDiscovery, DisableDirectStream: isProxied,
 	})
-	if err != nil {
+	if err != nil && config.MayFailToConnect {
 		return func(request) response { return response{Error: encodeError(err)} }
 	}
+	checkNoError(t, err)
 	t.Cleanup(func() { db.Close() })
 	return func(sent request) response {
 		result, err := goDriver{t.Context(), db}.runRequest(sent)

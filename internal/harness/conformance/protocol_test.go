@@ -11,6 +11,8 @@ type driverConfig struct {
 	TimeoutMilliseconds int64    `json:"timeout_milliseconds"`
 	// DisablesDiscovery keeps the Go client from bypassing proxies. The others have no discovery.
 	DisablesDiscovery bool `json:"-"`
+	// MayFailToConnect makes the error of the Go client's Connect the response to every request. It otherwise fails the test.
+	MayFailToConnect bool `json:"-"`
 }
 
 // binary is a key or a value, which is base64 in JSON.

@@ -109,6 +109,8 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 	}
 	cases["expiresWhileConnected"] = func(e environment) {
 		config, _ := e.startServer(serverIdentity{role: node, address: address, lifetime: 4 * time.Second}, 2*time.Second)
+		// On a busy machine, the certificate may expire first.
+		config.MayFailToConnect = true
 		e.waitForFailure(e.subject.startDriver(e, config), makeGet(e.prefix))
 	}
 	runCases(t, cases)
@@ -124,6 +126,7 @@ func (e environment) waitForFailure(run driver, sent request) {
 // checkRefusedServer repeats its commit until the client has refused its files or a handshake, so that a mere timeout does not pass.
 func checkRefusedServer(e environment, identity serverIdentity) {
 	config, proxy := e.startServer(identity, time.Second)
+	config.MayFailToConnect = true
 	for isRefused := false; !isRefused; {
 		kind := e.subject.startDriver(e, config)(makeBatch(makePut(e.prefix, "secret"))).Error.Kind
 		e.checkEqual("whether the server has received data", proxy.hasForwarded.Load(), false)

@@ -9,7 +9,8 @@ About 1 in 200 processes that ended with an open feed never exited.
 lock again, and the finalizer of a feed waited for a lock of a stopped daemon thread.
 
 **Fix.** One worker thread owns all grpcio objects (`_worker.py`, `_channel.py`), and replaces the probe threads. Callers use only
-`SimpleQueue`, with a timeout. `close()` sets a flag and queues a task, and `atexit` closes open clients.
+`SimpleQueue`, with a timeout. `close()` sets a flag and queues a task. Closing clients in `atexit` was tried and removed: it broke handlers that
+were registered before the import (`test_exit.py`), and the main thread no longer takes any lock of grpcio.
 
 **Test.** `TestPythonClientSurvivesSignalHandlers` raises, and closes, at the points of a call where Python checks for signals,
 and requires that grpcio never runs on the calling thread.

@@ -13,6 +13,7 @@ class Worker:
 
     A signal handler can raise an exception, or call the client, at any point of the main thread. Within grpcio, that
     leaves a lock held for ever. Callers therefore use only SimpleQueue, whose methods are atomic and reentrant.
+    The thread's frame also keeps those objects alive, so the interpreter's exit runs none of their finalizers.
     """
 
     def __init__(self, run_tick: Callable[[], None]) -> None:
