@@ -7,8 +7,8 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// The cutoff of a deletion is the cluster time at its start. A snapshot would wait for every group and lock,
-// so it comes from one node's clock instead. No estimate is too low, which would spare an earlier row.
+// The cutoff of a deletion is the cluster time at its start. Its snapshot may have waited for a group or a lock,
+// so the clock of the node that opened it dates that start. No estimate is too low, which would spare an earlier row.
 
 const (
 	// cutoffMargin covers the lag of one node's clock behind the others.
@@ -24,13 +24,22 @@ type cutoffEstimate struct {
 	// cutoff is late by cutoffMargin, the delay of a request, and at most unmeasuredTime.
 	cutoff         time.Time
 	unmeasuredTime time.Duration
-	reading        Timestamp
+	// nominalCutoff assumes that cluster time has followed the caller's clock.
+	nominalCutoff time.Time
 }
 
-func (c *connection) estimateCutoff(ctx context.Context, startedAt time.Time) (cutoffEstimate, error) {
-	return estimateCutoff(startedAt, func() (*parakvv1.GetClusterResponse, error) {
-		return parakvv1.NewKeyValueClient(c.channel).GetCluster(ctx, &parakvv1.GetClusterRequest{})
+// chooseCutoff calls resolveBeforeTimestamp first. Only then is the node's clock known to be above all earlier commits of the prefix.
+func chooseCutoff(
+	ctx context.Context, expiry parakvv1.ExpiryClient, keyValue parakvv1.KeyValueClient, selection RowSelection, startedAt time.Time,
+) (resolved Timestamp, estimate cutoffEstimate, err error) {
+	resolved = selection.Before
+	if err := resolveBeforeTimestamp(ctx, expiry, selection.Prefix, &resolved); err != nil {
+		return 0, estimate, err
+	}
+	estimate, err = estimateCutoff(startedAt, func() (*parakvv1.GetClusterResponse, error) {
+		return keyValue.GetCluster(ctx, &parakvv1.GetClusterRequest{})
 	})
+	return resolved, estimate, err
 }
 
 func estimateCutoff(startedAt time.Time, getCluster func() (*parakvv1.GetClusterResponse, error)) (best cutoffEstimate, err error) {
@@ -42,9 +51,15 @@ func estimateCutoff(startedAt time.Time, getCluster func() (*parakvv1.GetCluster
 		}
 		// Across a step or a restart, elapsed time says nothing about cluster time.
 		reading, steadyTime := Timestamp(cluster.ClusterTime), time.Duration(cluster.SteadyClockMicroseconds)*time.Microsecond
-		cutoff := reading.ToTime().Add(cutoffMargin - parakvv1.GetMinClusterDuration(min(sentAt.Sub(startedAt), steadyTime)))
+		elapsed := sentAt.Sub(startedAt)
+		measured := min(elapsed, steadyTime)
+		subtracted := parakvv1.GetMinClusterDuration(measured)
+		cutoff := reading.ToTime().Add(cutoffMargin - subtracted)
 		if index == 0 || cutoff.Before(best.cutoff) {
-			best = cutoffEstimate{cutoff: cutoff, unmeasuredTime: max(time.Since(startedAt)-steadyTime, 0), reading: reading}
+			best = cutoffEstimate{
+				cutoff: cutoff, nominalCutoff: reading.ToTime().Add(cutoffMargin - elapsed),
+				unmeasuredTime: max(time.Since(startedAt)-steadyTime, 0) + measured - subtracted,
+			}
 		}
 		if time.Since(sentAt) <= maxPromptReadTime {
 			break

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
@@ -46,4 +49,57 @@ func TestCutoffFollowsTheStartOfTheCallOrIsKnownToBeUncertain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLongWaitLeavesOnlyACutoffFromBeforeTheStart(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		startedAt := time.Now()
+		time.Sleep(100 * time.Second)
+		now, err := MakeTimestamp(time.Now())
+		testcheck.RequireNoError(t, err)
+		estimate, err := estimateCutoff(startedAt, func() (*parakvv1.GetClusterResponse, error) {
+			return &parakvv1.GetClusterResponse{ClusterTime: uint64(now), SteadyClockMicroseconds: uint64(time.Hour.Microseconds())}, nil
+		})
+		testcheck.RequireNoError(t, err)
+		requireErrorIs(t, dropValue(limitBeforeTimestamp(0, now, estimate, true)), ErrUnavailable)
+		for offset, isAccepted := range map[time.Duration]bool{-time.Second: true, 6 * time.Second: false} {
+			requested, err := MakeTimestamp(startedAt.Add(offset))
+			testcheck.RequireNoError(t, err)
+			requireEqual(t, "is_accepted", dropValue(limitBeforeTimestamp(requested, requested, estimate, true)) == nil, isAccepted)
+		}
+	})
+}
+
+// laggingNode has missed a step of cluster time, which it learns with its first snapshot.
+type laggingNode struct {
+	parakvv1.ExpiryClient
+	parakvv1.KeyValueClient
+	grpc.ClientStream
+	clock, clusterTime Timestamp
+}
+
+func (n *laggingNode) GetCluster(context.Context, *parakvv1.GetClusterRequest, ...grpc.CallOption) (*parakvv1.GetClusterResponse, error) {
+	return &parakvv1.GetClusterResponse{ClusterTime: uint64(n.clock)}, nil
+}
+
+func (n *laggingNode) CountRows(context.Context, *parakvv1.RowSelection, ...grpc.CallOption) (grpc.ServerStreamingClient[parakvv1.SpanProgress], error) {
+	return n, nil
+}
+
+func (n *laggingNode) Recv() (*parakvv1.SpanProgress, error) {
+	n.clock = n.clusterTime
+	return &parakvv1.SpanProgress{BeforeTimestamp: uint64(n.clock)}, nil
+}
+
+func TestCutoffIsNotTakenFromALaggingClock(t *testing.T) {
+	lagging, err := MakeTimestamp(time.Now())
+	testcheck.RequireNoError(t, err)
+	current, err := MakeTimestamp(time.Now().Add(time.Minute))
+	testcheck.RequireNoError(t, err)
+	node := &laggingNode{clock: lagging, clusterTime: current}
+	resolved, estimate, err := chooseCutoff(t.Context(), node, node, RowSelection{Prefix: keyA}, time.Now())
+	testcheck.RequireNoError(t, err)
+	cutoff, err := limitBeforeTimestamp(0, resolved, estimate, false)
+	testcheck.RequireNoError(t, err)
+	requireEqual(t, "cutoff", cutoff, current)
 }

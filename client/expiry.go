@@ -87,8 +87,8 @@ type RowSelection struct {
 	// Prefix must not be empty.
 	Prefix []byte
 	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call takes the moment of
-	// StartedAt, or about 250 ms later. An outage or a lock does not delay that moment. If the first node to respond has restarted or
-	// stepped its clock over a second after it, DeleteSpan fails with ErrUnavailable, and so does CountRows with a StartedAt.
+	// StartedAt, or about 250 ms later. An outage or a lock does not delay that moment. If the node that serves the call has restarted or
+	// stepped its clock over a second after it, or the delay exceeds 50 s, DeleteSpan fails with ErrUnavailable, and so does CountRows with a StartedAt.
 	Before Timestamp
 	// StartedAt is the start of the call if it is zero. A caller that first had to connect passes its own start.
 	StartedAt time.Time
@@ -133,24 +133,17 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 	}
 	onRetry, startedAt := func(err error) { reportProgress(err.Error()) }, cmp.Or(selection.StartedAt, time.Now())
 	var estimate cutoffEstimate
+	var before Timestamp
+	// Every deleting request has this timestamp, so one that was abandoned and arrives late deletes no later row.
 	err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) (err error) {
-		estimate, err = service.connection.estimateCutoff(ctx, startedAt)
+		before, estimate, err = chooseCutoff(ctx, service, parakvv1.NewKeyValueClient(service.connection.channel), selection, startedAt)
 		return err
 	})
 	if err == nil {
-		progress.Before, err = limitBeforeTimestamp(progress.Before, estimate, !isCountOnly || !selection.StartedAt.IsZero())
+		progress.Before, err = limitBeforeTimestamp(selection.Before, before, estimate, !isCountOnly || !selection.StartedAt.IsZero())
 	}
 	if err != nil {
 		return progress, err
-	}
-	if !isCountOnly {
-		// Every deleting request has this timestamp, so one that was abandoned and arrives late deletes no later row.
-		err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) error {
-			return resolveBeforeTimestamp(ctx, service, selection.Prefix, &progress.Before)
-		})
-		if err != nil {
-			return progress, err
-		}
 	}
 	err = db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, resetTimeout func()) error {
 		// A count starts again, and a deletion finds only the rows that remain.
@@ -171,22 +164,22 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 	return progress, err
 }
 
-// limitBeforeTimestamp replaces a zero or later timestamp with the cutoff of estimate. If
-// that may be much too late, a strict call keeps only a timestamp that has passed, and otherwise fails.
-func limitBeforeTimestamp(before Timestamp, estimate cutoffEstimate, isStrict bool) (Timestamp, error) {
+// limitBeforeTimestamp lowers resolved, the result of resolveBeforeTimestamp for requested, to the cutoff of estimate.
+// If that may be much too late, a strict call keeps only a requested timestamp from before its start, and otherwise fails.
+func limitBeforeTimestamp(requested, resolved Timestamp, estimate cutoffEstimate, isStrict bool) (Timestamp, error) {
 	if isStrict && estimate.unmeasuredTime > maxUnmeasuredTime {
-		if before != 0 && before <= estimate.reading {
-			return before, nil
+		if requested == resolved && requested.ToTime().Before(estimate.nominalCutoff) {
+			return requested, nil
 		}
-		return before, wrapUnavailable(fmt.Errorf("no row was selected, because the cutoff is unknown: the first node to respond restarted or stepped its clock %v "+
-			"after the start; repeat the call, or pass a cutoff", estimate.unmeasuredTime.Round(time.Millisecond)))
+		return requested, wrapUnavailable(fmt.Errorf("no row was selected, because the cutoff is unknown: after a long wait, a restart or a clock "+
+			"step, the node cannot date the start within %v; repeat the call, or pass an earlier cutoff", estimate.unmeasuredTime.Round(time.Millisecond)))
 	}
 	limit, err := MakeTimestamp(estimate.cutoff)
-	return min(cmp.Or(before, limit), limit), err
+	return min(resolved, limit), err
 }
 
 // resolveBeforeTimestamp replaces a future timestamp with the present. The end of ctx ends the count that it starts.
-func resolveBeforeTimestamp(ctx context.Context, service expiryService, prefix []byte, before *Timestamp) error {
+func resolveBeforeTimestamp(ctx context.Context, service parakvv1.ExpiryClient, prefix []byte, before *Timestamp) error {
 	stream, err := service.CountRows(ctx, &parakvv1.RowSelection{Prefix: prefix, BeforeTimestamp: uint64(*before)})
 	if err != nil {
 		return err

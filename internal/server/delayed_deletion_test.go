@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,8 +96,9 @@ func TestOutageDoesNotDelayTheCutoffOfASpanDeletion(t *testing.T) {
 	time.Sleep(500 * time.Millisecond) // The leases end.
 	selection, results := client.RowSelection{Prefix: []byte("a"), StartedAt: time.Now()}, make(chan client.SpanProgress, 1)
 	go func() {
+		// If cluster time steps at the end of the outage, the call deletes nothing and has no cutoff.
 		result, err := db.DeleteSpan(t.Context(), selection)
-		if err != nil {
+		if err != nil && !strings.Contains(err.Error(), "the cutoff is unknown") {
 			t.Error(err)
 		}
 		results <- result

@@ -83,6 +83,9 @@ func (t *Tracker) GetAbandonmentHorizon() hlc.Timestamp {
 
 // updateAbandonmentHorizon requires a clock that is set.
 func (t *Tracker) updateAbandonmentHorizon() {
+	if t.config.IgnoresAbandonmentTime {
+		return
+	}
 	horizon, recorded := t.directory.GetAbandonmentTime(), t.directory.ListAbandonedNodes()
 	for _, node := range t.abandonedNodes {
 		p := t.getOrCreatePeer(node)

@@ -17,9 +17,6 @@ const operatorDelay = 10 * time.Second
 // abandonmentSpreadTime covers two of the heartbeats that every node exchanges with the system group.
 const abandonmentSpreadTime = 2 * time.Second
 
-// errDeletionsNeedFeed makes Run repeat the seed without deletions.
-var errDeletionsNeedFeed = errors.New("an abandonment would end the feed from which the history takes the deletions")
-
 // deadNodeWait is the wait of a group's replica on host for deadNode.
 type deadNodeWait struct {
 	group    int
@@ -46,9 +43,6 @@ func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 	})
 	if !errors.Is(err, ErrTimeout) {
 		return nil, err
-	}
-	if r.deletions != nil {
-		return nil, errDeletionsNeedFeed
 	}
 	for _, id := range deadNodes {
 		r.injector.faultCounts["node_abandoned"]++
@@ -90,7 +84,9 @@ func (c *Cluster) precedesAbandonment(failure *parakvv1.Error) bool {
 }
 
 func (h *Host) abandonNode(id kv.NodeID) {
-	h.cluster.abandonmentKnownAt = h.GetNode().ReadClusterTime().Add(abandonmentSpreadTime)
+	if !h.cluster.config.IgnoresAbandonmentTime {
+		h.cluster.abandonmentKnownAt = h.GetNode().ReadClusterTime().Add(abandonmentSpreadTime)
+	}
 	h.GetNode().AbandonNode(id, func(err error) { h.cluster.tracer.writeLine("%v abandoned node=%d error=%v", h, id, err) })
 }
 

@@ -25,6 +25,8 @@ type Config struct {
 	Seed uint64
 	// MaxVerificationPause is as in node.Config.
 	MaxVerificationPause time.Duration
+	// IgnoresAbandonmentTime is as in node.Config.
+	IgnoresAbandonmentTime bool
 	// NodeCount nodes are assigned to the three zones in turn.
 	NodeCount int
 	SplitKeys []string

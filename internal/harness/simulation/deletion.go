@@ -68,10 +68,15 @@ type clockSample struct {
 	clusterTime, feedPosition history.Timestamp
 }
 
+// sampleDeletions reports whether the scenario has a deletionOperator. r must be a new streamDeletions.
+func (s *scenario) sampleDeletions(r random) bool {
+	return s.feedMode == feedRetained && !s.skewsAllClocks && !r.sampleChance(0.3)
+}
+
 // startDeletionOperator follows startFeedConsumers, and needs a feed of all keys without gaps.
 func (r *run) startDeletionOperator() {
 	random := newRandom(r.scenario.config.Seed, streamDeletions)
-	if r.scenario.feedMode != feedRetained || r.scenario.skewsAllClocks || r.scenario.omitsDeletions || random.sampleChance(0.3) {
+	if !r.scenario.sampleDeletions(random) {
 		return
 	}
 	r.deletions = &deletionOperator{run: r, random: random, feed: r.feedConsumers[0].feed}

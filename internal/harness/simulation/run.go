@@ -46,19 +46,12 @@ type run struct {
 // Run executes the scenario of the seed and returns the first broken guarantee
 // as an error. trace may be nil.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	execute := func(r *run) error {
+	return runScenario(seed, trace, func(r *run) error {
 		if err := r.executePhases(); err != nil {
 			return err
 		}
 		return r.checkHistory()
-	}
-	result, err := runScenario(seed, trace, execute)
-	if errors.Is(err, errDeletionsNeedFeed) {
-		s := generateScenario(seed)
-		s.omitsDeletions = true
-		return s.runWith(trace, execute)
-	}
-	return result, err
+	})
 }
 
 // runScenario calls execute with the cluster, the faults and the layout changes of the seed.
@@ -73,6 +66,7 @@ func (s *scenario) runWith(trace io.Writer, execute func(*run) error) (Result, e
 	}
 	s.config.Trace = trace
 	s.config.MaxVerificationPause = sampleVerificationPause(seed)
+	s.config.IgnoresAbandonmentTime = s.sampleDeletions(newRandom(seed, streamDeletions))
 	cluster, err := NewCluster(s.config)
 	if err != nil {
 		return Result{}, err

@@ -14,9 +14,7 @@ type scenario struct {
 	lossReportProbability float64
 
 	// rounds holds the data loss of each round of load, faults and healing.
-	rounds []dataLoss
-	// omitsDeletions is set for the repetition that follows errDeletionsNeedFeed.
-	omitsDeletions                                   bool
+	rounds                                           []dataLoss
 	roundDuration                                    time.Duration
 	faultNames                                       []string
 	meanFaultGap, minFaultDuration, maxFaultDuration time.Duration

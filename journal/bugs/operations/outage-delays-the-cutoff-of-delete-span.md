@@ -21,3 +21,9 @@ Subtracting the elapsed time was also wrong across a step of cluster time, which
 cluster time can stand still, which spared earlier rows. A node now reports how long its clock has been steady, and only that much is subtracted.
 If over a second remains, no cutoff is provable, and the command fails before it deletes anything
 (`TestSpanDeletionThatBeganBeforeAClockStepNeedsAnExplicitCutoff`). The tester's two scripts required a success, so their copies also accept that failure.
+
+A node that was cut off had missed the step of a failover, so its reading was below earlier rows. The clock is now read after the snapshot, on the
+node that opened it (`TestCutoffIsNotTakenFromALaggingClock`).
+
+The 2% by which cluster time may run slow moved the cutoff by 2 s in a wait of 100 s, and a requested cutoff after the start was kept. Both now
+count as unknown (`TestLongWaitLeavesOnlyACutoffFromBeforeTheStart`).
