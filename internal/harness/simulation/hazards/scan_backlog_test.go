@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -28,6 +30,25 @@ func TestExcessScansOfOneGroupAreRefusedAndDelayNoOtherRequest(t *testing.T) {
 	scans[scanCount-1].requireOverload("more scans for group")
 	held.releaseMessages()
 	scans[0].awaitSuccess()
+}
+
+// The simulation counts no CPU time, so this shows the cause of the slow recovery: the whole backlog reaches the leaseholder.
+func TestExcessScansInTransactionsWaitAtTheirCoordinator(t *testing.T) {
+	const scanCount = 1000
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	held := s.holdMessages(messages{class: matchKinds(wire.KindScan), key: carol})
+	var scans []call
+	for range scanCount {
+		scans = append(scans, s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol), Limit: 1, IsLimitFinal: true}))
+	}
+	s.runFor(quietPeriod)
+	var violation error
+	if sentCount := held.countMessages(); sentCount >= scanCount/8 {
+		violation = fmt.Errorf("sent_count=%d of scan_count=%d", sentCount, scanCount)
+	}
+	held.releaseMessages()
+	scans[0].awaitSuccess()
+	testcheck.ExpectFailure(t, "Large scans and scans in transactions recover slowly from a pause", violation)
 }
 
 func TestSlowScansDoNotKeepTheSlotsOfTheirGroup(t *testing.T) {
