@@ -99,6 +99,14 @@ func (t *Tracker) getWallClockLead() time.Duration {
 	return max(t.config.ReadWallClock().Sub(time.UnixMicro(int64(t.config.Clock.Peek().Microseconds()))), 0)
 }
 
+// GetUnobservedLead bounds the steps of failovers in the last age that precede this run, and that cluster time has yet to absorb.
+func (t *Tracker) GetUnobservedLead(age time.Duration) time.Duration {
+	if t.config.ReadMonotonic()-t.startedAt >= age+promiseDuration+maxRestartDelay || t.wallLead <= wallTolerance {
+		return 0
+	}
+	return min(t.wallLead, maxWallLead+maxRestartDelay)
+}
+
 // IsAbsorbingStep reports whether a small step may have put cluster time ahead of the wall clocks, so that it runs slow.
 func (t *Tracker) IsAbsorbingStep() bool {
 	t.stepDetector.mutex.Lock()

@@ -47,5 +47,6 @@ func (d *Deleter) getCutoff(rule directory.ExpiryRule, now hlc.Timestamp) hlc.Ti
 		now.Sub(d.loop.Liveness.GetClockStep().DiscountTime(now, rule.Age)),
 		observed.SumSkippedTime(now, rule.Age),
 		current.GetClockSteps().Extend(observed).SumSkippedTime(now, rule.Age))
+	skipped += d.loop.Liveness.GetUnobservedLead(rule.Age) // Without a rule, such steps were not stored.
 	return current.GetExpiryCutoff(rule, now, hlc.Step{End: now, Duration: skipped})
 }

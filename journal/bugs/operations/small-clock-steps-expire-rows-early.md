@@ -21,3 +21,6 @@ cluster stores them (`TestRuleThatIsSetAfterASmallStepAndARestartDiscountsTheSte
 
 **Cost.** A failover delays expiry by its step, and causes one directory change, which without a rule waits until the step is absorbed. A step is lost if all nodes fail before that change, within
 about 0.2 s. Retentions still count the small steps.
+
+That wait lost the steps of failovers if each node restarted before the first rule was set, so rows expired 1 s early. A node that has run for
+less than the age of a rule now also discounts the lead over the wall clocks (`TestStepThatNoRunningNodeHasObservedAddsNoAge`).

@@ -61,6 +61,20 @@ func TestRuleThatIsSetAfterASmallStepAndARestartDiscountsTheStep(t *testing.T) {
 	s.requireLifetime(writtenAt, age)
 }
 
+func TestStepThatNoRunningNodeHasObservedAddsNoAge(t *testing.T) {
+	const age = 10 * time.Second
+	s := startScript(t)
+	writtenAt := s.cluster.Now()
+	s.commitBatch(makePut("bob/row", "1"))
+	// A simulated node starts at its ceiling without a delay, which steps cluster time.
+	for range 2 {
+		crashHosts(s.cluster.Hosts...)
+		s.restartHosts(s.cluster.Hosts...)
+	}
+	s.setExpiryRule(age)
+	s.requireLifetime(writtenAt, age)
+}
+
 func TestRuleThatIsSetAfterTwoDistantStepsDiscountsBoth(t *testing.T) {
 	const age = 10 * time.Second
 	s := startScriptWithShortRetention(t)
