@@ -31,7 +31,7 @@ The testers also compared each changed test with its earlier form.
 |---|---|---|
 | The pages of `ListRanges` | Weaker: nothing checked `next_start` | A new test does |
 | The Go driver of the conformance suite | Weaker: a failed `Connect` could pass as an expected error | Only the cases of refused servers accept it |
-| The simulation after an abandonment | Weaker: it excused any expired history, and did not check the first run of a repeated seed | See [the abandonment](../bugs/README.md#backup-and-bulk-work) |
+| The simulation after an abandonment | Weaker: it excused any expired history, and did not check the first run of a repeated seed | Every seed's history is checked again |
 | The recovery of the conflict limit | Allows 3 s instead of 2 | Kept: it tests another rule |
 | `GetRestore` for the role `monitor`, a server's certificate without a role, and a rule that is set after `--at` | They follow a changed promise | Kept |
 | The seeds with large values | As strict, but only 3 of 24 catch the use after free | A direct test catches it in every run |
