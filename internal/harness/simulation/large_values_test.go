@@ -101,6 +101,8 @@ func TestLargeValueSeedsKeepEveryRow(t *testing.T) {
 		// The seed's sizes are scaled down for values of a few bytes.
 		s := generateScenario(seed)
 		s.config.Settings.CopyBytesPerSecond, s.config.Settings.MaxRangeBytes = 0, 0
+		// A coordinator sends one piece per interval, so with pieces of 400 bytes a value of 1 MiB would pause it for 10 s.
+		s.config.PieceBytes = 0
 		if seed/stride%2 == 0 {
 			// With small chunks or checkpoint intervals, no large row is still buffered in the midst of a stream.
 			s.config.SnapshotChunkBytes, s.config.CheckpointLogBytes, s.config.RetainedLogBytes = 0, 0, 16<<10

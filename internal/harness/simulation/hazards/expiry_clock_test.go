@@ -13,16 +13,17 @@ func (s *script) stepWallClocks(step time.Duration) {
 	s.runFor(300 * time.Millisecond)
 }
 
+const clockTestRuleAge = 10 * time.Second
+
 // requireLifetime checks bob/row, which was written at the virtual time writtenAt.
-func (s *script) requireLifetime(writtenAt, age time.Duration) {
+func (s *script) requireLifetime(writtenAt time.Duration) {
 	s.Helper()
-	s.runFor(writtenAt + age - 100*time.Millisecond - s.cluster.Now())
+	s.runFor(writtenAt + clockTestRuleAge - 100*time.Millisecond - s.cluster.Now())
 	s.submitGet("bob/row").requireRows("bob/row=1")
 	s.awaitDeletion("bob/row")
 }
 
 func TestSmallStepsOfClusterTimeAddNoAge(t *testing.T) {
-	const age = 10 * time.Second
 	for name, disturb := range map[string]func(s *script){
 		"corrections": func(s *script) {
 			for range 4 {
@@ -39,17 +40,16 @@ func TestSmallStepsOfClusterTimeAddNoAge(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t)
-			s.setExpiryRule(age)
+			s.setExpiryRule(clockTestRuleAge)
 			writtenAt := s.cluster.Now()
 			s.commitBatch(makePut("bob/row", "1"))
 			disturb(s)
-			s.requireLifetime(writtenAt, age)
+			s.requireLifetime(writtenAt)
 		})
 	}
 }
 
 func TestRuleThatIsSetAfterASmallStepAndARestartDiscountsTheStep(t *testing.T) {
-	const age = 10 * time.Second
 	s := startScript(t)
 	writtenAt := s.cluster.Now()
 	s.commitBatch(makePut("bob/row", "1"))
@@ -57,12 +57,11 @@ func TestRuleThatIsSetAfterASmallStepAndARestartDiscountsTheStep(t *testing.T) {
 	crashHosts(s.cluster.Hosts...)
 	s.runFor(time.Second)
 	s.restartHosts(s.cluster.Hosts...)
-	s.setExpiryRule(age)
-	s.requireLifetime(writtenAt, age)
+	s.setExpiryRule(clockTestRuleAge)
+	s.requireLifetime(writtenAt)
 }
 
 func TestStepThatNoRunningNodeHasObservedAddsNoAge(t *testing.T) {
-	const age = 10 * time.Second
 	s := startScript(t)
 	writtenAt := s.cluster.Now()
 	s.commitBatch(makePut("bob/row", "1"))
@@ -71,12 +70,11 @@ func TestStepThatNoRunningNodeHasObservedAddsNoAge(t *testing.T) {
 		crashHosts(s.cluster.Hosts...)
 		s.restartHosts(s.cluster.Hosts...)
 	}
-	s.setExpiryRule(age)
-	s.requireLifetime(writtenAt, age)
+	s.setExpiryRule(clockTestRuleAge)
+	s.requireLifetime(writtenAt)
 }
 
 func TestRuleThatIsSetAfterTwoDistantStepsDiscountsBoth(t *testing.T) {
-	const age = 10 * time.Second
 	s := startScriptWithShortRetention(t)
 	writtenAt := s.cluster.Now()
 	s.commitBatch(makePut("bob/row", "1"))
@@ -86,6 +84,6 @@ func TestRuleThatIsSetAfterTwoDistantStepsDiscountsBoth(t *testing.T) {
 	crashHosts(s.cluster.Hosts...)
 	s.runFor(time.Second)
 	s.restartHosts(s.cluster.Hosts...)
-	s.setExpiryRule(age)
-	s.requireLifetime(writtenAt, age)
+	s.setExpiryRule(clockTestRuleAge)
+	s.requireLifetime(writtenAt)
 }
