@@ -37,7 +37,12 @@ func chooseCutoff(
 		return 0, estimate, err
 	}
 	estimate, err = estimateCutoff(startedAt, func() (*parakvv1.GetClusterResponse, error) {
-		return keyValue.GetCluster(ctx, &parakvv1.GetClusterRequest{})
+		cluster, err := keyValue.GetCluster(ctx, &parakvv1.GetClusterRequest{})
+		// A proxy can pass this call to another node, which has missed a step. The snapshot is then the only reading.
+		if err == nil && resolved.ToTime().Sub(Timestamp(cluster.ClusterTime).ToTime()) > cutoffMargin/2 {
+			return &parakvv1.GetClusterResponse{ClusterTime: uint64(resolved)}, nil
+		}
+		return cluster, err
 	})
 	return resolved, estimate, err
 }

@@ -43,8 +43,8 @@ func TestCutoffFollowsTheStartOfTheCallOrIsKnownToBeUncertain(t *testing.T) {
 				testcheck.RequireNoError(t, err)
 				delay, isUncertain := estimate.cutoff.Sub(startedAt), estimate.unmeasuredTime > maxUnmeasuredTime
 				requireEqual(t, "is_uncertain", isUncertain, test.clockChange != 0)
-				if delay < 0 || (delay > 2*cutoffMargin && !isUncertain) {
-					t.Errorf("cutoff_delay=%v, expected 0 to %v", delay, 2*cutoffMargin)
+				if delay < cutoffMargin-time.Millisecond || (delay > 2*cutoffMargin && !isUncertain) {
+					t.Errorf("cutoff_delay=%v, expected %v to %v", delay, cutoffMargin, 2*cutoffMargin)
 				}
 			})
 		})
@@ -76,10 +76,12 @@ type laggingNode struct {
 	parakvv1.KeyValueClient
 	grpc.ClientStream
 	clock, clusterTime Timestamp
+	// isBehindProxy is set if another node opens that snapshot.
+	isBehindProxy bool
 }
 
 func (n *laggingNode) GetCluster(context.Context, *parakvv1.GetClusterRequest, ...grpc.CallOption) (*parakvv1.GetClusterResponse, error) {
-	return &parakvv1.GetClusterResponse{ClusterTime: uint64(n.clock)}, nil
+	return &parakvv1.GetClusterResponse{ClusterTime: uint64(n.clock), SteadyClockMicroseconds: uint64(time.Hour.Microseconds())}, nil
 }
 
 func (n *laggingNode) CountRows(context.Context, *parakvv1.RowSelection, ...grpc.CallOption) (grpc.ServerStreamingClient[parakvv1.SpanProgress], error) {
@@ -87,8 +89,10 @@ func (n *laggingNode) CountRows(context.Context, *parakvv1.RowSelection, ...grpc
 }
 
 func (n *laggingNode) Recv() (*parakvv1.SpanProgress, error) {
-	n.clock = n.clusterTime
-	return &parakvv1.SpanProgress{BeforeTimestamp: uint64(n.clock)}, nil
+	if !n.isBehindProxy {
+		n.clock = n.clusterTime
+	}
+	return &parakvv1.SpanProgress{BeforeTimestamp: uint64(n.clusterTime)}, nil
 }
 
 func TestCutoffIsNotTakenFromALaggingClock(t *testing.T) {
@@ -96,10 +100,14 @@ func TestCutoffIsNotTakenFromALaggingClock(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	current, err := MakeTimestamp(time.Now().Add(time.Minute))
 	testcheck.RequireNoError(t, err)
-	node := &laggingNode{clock: lagging, clusterTime: current}
-	resolved, estimate, err := chooseCutoff(t.Context(), node, node, RowSelection{Prefix: keyA}, time.Now())
-	testcheck.RequireNoError(t, err)
-	cutoff, err := limitBeforeTimestamp(0, resolved, estimate, false)
-	testcheck.RequireNoError(t, err)
-	requireEqual(t, "cutoff", cutoff, current)
+	for _, isBehindProxy := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T) {
+			node := &laggingNode{clock: lagging, clusterTime: current, isBehindProxy: isBehindProxy}
+			resolved, estimate, err := chooseCutoff(t.Context(), node, node, RowSelection{Prefix: keyA}, time.Now())
+			testcheck.RequireNoError(t, err)
+			cutoff, err := limitBeforeTimestamp(0, resolved, estimate, true)
+			testcheck.RequireNoError(t, err)
+			requireEqual(t, "cutoff", cutoff, current)
+		})
+	}
 }

@@ -27,3 +27,6 @@ node that opened it (`TestCutoffIsNotTakenFromALaggingClock`).
 
 The 2% by which cluster time may run slow moved the cutoff by 2 s in a wait of 100 s, and a requested cutoff after the start was kept. Both now
 count as unknown (`TestLongWaitLeavesOnlyACutoffFromBeforeTheStart`).
+
+**Behind a gRPC proxy.** A model that wrote none of the code then saw the same remaining row in 8 of 18 rounds, because the proxy sent the snapshot and the clock's reading to different nodes.
+A reading that is more than 125 ms below the snapshot is now replaced by the snapshot. `TestCutoffIsNotTakenFromALaggingClock` covers it.

@@ -1,5 +1,6 @@
 """The selection of a node for each call, and the replacement of failed connections."""
 
+import atexit
 import itertools
 import threading
 import time
@@ -55,6 +56,7 @@ class NodePool:
         self._selection_counter = itertools.count()
         self._commits: set[_Commit] = set()
         self._is_closed = False
+        _open_pools.add(self)
         self._worker.thread.start()
 
     def check_open(self) -> None:
@@ -96,6 +98,11 @@ class NodePool:
         if all(commit.thread_id != threading.get_ident() for commit in self._commits.copy()):
             self._worker.thread.join(_CLOSE_TIMEOUT_SECONDS)
 
+    def close_at_exit(self) -> None:
+        """Close the connections although daemon threads may be committing."""
+        self._commits.clear()
+        self.close()
+
     def _select_endpoint(self) -> _Endpoint:
         candidates = [endpoint for endpoint in self._endpoints if endpoint.connection.is_serving] or self._endpoints
         return candidates[next(self._selection_counter) % len(candidates)]
@@ -116,6 +123,7 @@ class NodePool:
         while self._connections:
             self._connections.pop().close()
         self._worker.stop()
+        _open_pools.discard(self)
 
     def _open_connection(self, address: str) -> NodeConnection:
         connection = self._create_connection(address)
@@ -158,3 +166,18 @@ class NodePool:
         endpoint.failure_seconds = 0
         delay_seconds = 2 * endpoint.replacement_delay_seconds or SILENCE_TIMEOUT_SECONDS
         endpoint.replacement_delay_seconds = min(delay_seconds, _MAX_REPLACEMENT_DELAY_SECONDS)
+
+
+_open_pools: set[NodePool] = set()
+
+
+class _PoolCloser:
+    """The interpreter later stops daemon threads wherever they are, and can crash if one starts meanwhile."""
+
+    def __del__(self) -> None:
+        for pool in _open_pools.copy():
+            pool.close_at_exit()
+
+
+# atexit releases the arguments after its last handler, so handlers that were registered earlier can use a client too.
+atexit.register(id, _PoolCloser())
