@@ -5,6 +5,8 @@ const maxBackoffMilliseconds = 200;
 const backoffMillisecondsPerCall = 4;
 /** The time before its deadline at which a call with a long backoff makes its last attempt. */
 const lastAttemptMilliseconds = 1000;
+/** The waits that one recovered call ends. Above 1, the retries after an outage grow exponentially. */
+const wakeCountPerRecovery = 2;
 
 /** Delays the retries of one client. Without a shared limit, those to an unavailable range would use all CPU time. */
 export class Backoff {
@@ -22,11 +24,21 @@ export class Backoff {
       const latestMilliseconds = remainingMilliseconds - lastAttemptMilliseconds;
       delayMilliseconds = Math.max(delayMilliseconds, latestMilliseconds > 0 ? Math.min(sharedMilliseconds, latestMilliseconds) : sharedMilliseconds);
     }
-    if (delayMilliseconds >= remainingMilliseconds) return false;
+    if (!isShared && delayMilliseconds >= remainingMilliseconds) return false;
     if (isShared) this.unavailableCallCount++;
-    await this.sleep(delayMilliseconds);
+    // A call whose turn is past its deadline still waits, because a recovery may wake it.
+    const isWoken = await this.sleep(Math.min(delayMilliseconds, remainingMilliseconds));
     if (isShared) this.unavailableCallCount--;
-    return true;
+    return isWoken ? limits.getRemainingMilliseconds() > 0 : delayMilliseconds < remainingMilliseconds;
+  }
+
+  /** Follows the success of a call that was unavailable. The oldest waiting calls are then likely to succeed too. */
+  recordRecovery(): void {
+    let wakeCount = 0;
+    for (const wake of this.wakeFunctions) {
+      if (wakeCount++ === wakeCountPerRecovery) return;
+      wake();
+    }
   }
 
   /** Ends the waits in progress. */
@@ -34,14 +46,18 @@ export class Backoff {
     for (const wake of this.wakeFunctions) wake();
   }
 
-  private sleep(milliseconds: number): Promise<void> {
+  /** Returns true if the wait was ended early. */
+  private sleep(milliseconds: number): Promise<boolean> {
     return new Promise((resolve) => {
-      const wake = () => {
+      const endWait = (isWoken: boolean) => {
         clearTimeout(timer);
         this.wakeFunctions.delete(wake);
-        resolve();
+        resolve(isWoken);
       };
-      const timer = setTimeout(wake, milliseconds);
+      const wake = () => {
+        endWait(true);
+      };
+      const timer = setTimeout(endWait, milliseconds, false);
       this.wakeFunctions.add(wake);
     });
   }

@@ -185,17 +185,21 @@ export class Client {
   /** Repeats runAttempt on the next node after each retryable error, until the deadline. */
   private async runAttempts<Result>(limits: CallLimits, runAttempt: Attempt<Result>): Promise<Result> {
     let priority = 0n;
+    let wasUnavailable = false;
     for (let attemptCount = 1; ; attemptCount++) {
       this.pool.checkOpen();
       const node = this.pool.selectNode();
       try {
-        return await runAttempt(node, limits, TransactionOptions.create({ priority, afterTimestamp: this.highestCommitTimestamp }));
+        const result = await runAttempt(node, limits, TransactionOptions.create({ priority, afterTimestamp: this.highestCommitTimestamp }));
+        if (wasUnavailable) this.backoff.recordRecovery();
+        return result;
       } catch (error) {
         if (error instanceof CallbackError) throw error.cause;
         if (error instanceof QueueTimeoutError) throw error;
         if (error instanceof UnavailableError) node.transactionIds.discardIdentity();
         if (!(error instanceof RequestError) || !isRetryable(error)) throw error;
         priority = error.detail.priority || priority;
+        wasUnavailable ||= error instanceof UnavailableError;
         const canRetry = await this.backoff.waitForRetry(limits, attemptCount, error instanceof UnavailableError);
         if (!canRetry) throw error;
       }

@@ -16,3 +16,23 @@ void test("the retries of many unavailable calls share one rate", async (context
   backoff.wakeAll();
   await Promise.all(waits);
 });
+
+for (const timeoutMilliseconds of [900, 300_000]) {
+  void test(`one recovery resumes all unavailable calls with timeoutMilliseconds=${timeoutMilliseconds}`, async (context) => {
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    const backoff = new Backoff();
+    const callCount = 2000;
+    let endedCount = 0;
+    for (let index = 0; index < callCount; index++) {
+      void backoff.waitForRetry(new CallLimits(timeoutMilliseconds), 2, true).then(() => {
+        endedCount++;
+        backoff.recordRecovery();
+      });
+    }
+    await setImmediate();
+    assert.equal(endedCount, 0, "calls have failed before their timeout");
+    backoff.recordRecovery();
+    await setImmediate();
+    assert.equal(endedCount, callCount);
+  });
+}
