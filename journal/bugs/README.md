@@ -264,6 +264,7 @@ The [design decisions](../README.md) have their own index.
 
 ## Clients
 
+- [TypeScript's shared backoff outlasted an outage](clients/typescript-backoff-outlasts-an-outage.md)
 - [A Python process crashed at its exit beside daemon threads](clients/python-crashes-at-exit.md)
 - [An open transaction kept every answered step](clients/answered-steps-escape-memory-budget.md)
 - [The attempt of a batch was still too short for its upload](clients/batch-attempt-too-short-for-its-upload.md)

@@ -13,7 +13,7 @@ binaries as separate processes, with a control run. The bugs have their own entr
 
 ## The fixes
 
-**The fixes had 14 regressions, of which three could lose a deletion or answer wrongly.** Their own tests and the original scripts had passed.
+**The fixes had 18 regressions. Six could answer wrongly: two in copies, and four in the cutoff of `delete-span`.** Their own tests and the original scripts had passed.
 
 | Part | Regressions | Older bugs | What held |
 |---|---|---|---|
@@ -22,6 +22,8 @@ binaries as separate processes, with a control run. The bugs have their own entr
 | Clients and access | 6: `delete-span` left earlier rows, two collapses of the TypeScript queue, two faults of Python's TLS, and the refusal of a proxy without the role `node`, which is intended | | 86,500 commits under 37 faults |
 | Cancellation, expiry and load | 1: the cutoff of `delete-span` again, after failovers | 2: that cutoff after a clock step, and a step that a restart forgot | 1.1 million calls under 107 faults, apart from that cutoff. 2,821 cancellations |
 | Merges, and the second fixes of copies and restores | | 2: an abandonment while a node runs v0.1.1 | 165,000 calls under 24 faults |
+| The second fixes of deletions and clients | 2: that cutoff beside an isolated node, directly and behind a proxy | 3: that cutoff after a long wait, the steps of failovers, and a crash of Python at its exit | 302,053 calls under 81 faults, over half with mixed releases |
+| The second fixes of TypeScript and Python | 2, in TypeScript's shared backoff | 1, still open: Python behind a host name with two silent addresses | |
 
 ## Changed tests
 
@@ -32,6 +34,7 @@ The testers also compared each changed test with its earlier form.
 | The pages of `ListRanges` | Weaker: nothing checked `next_start` | A new test does |
 | The Go driver of the conformance suite | Weaker: a failed `Connect` could pass as an expected error | Only the cases of refused servers accept it |
 | The simulation after an abandonment | Weaker: it excused any expired history, and did not check the first run of a repeated seed | Every seed's history is checked again |
+| The cutoff of a deletion in an outage | Weaker than its first form: it accepts the refusal, which occurred in none of 10 runs | Kept. The unit test requires the margin again |
 | The recovery of the conflict limit | Allows 3 s instead of 2 | Kept: it tests another rule |
 | `GetRestore` for the role `monitor`, a server's certificate without a role, and a rule that is set after `--at` | They follow a changed promise | Kept |
 | The seeds with large values | As strict, but only 3 of 24 catch the use after free | A direct test catches it in every run |
