@@ -17,5 +17,5 @@ So half of its seeds use the default sizes, and a source flushes in the midst of
 
 **Cost.** A stream copies the large buffered rows of its spans once.
 
-**A wrong setting of that test.** Seeds 72000073 and 72000379 had a small commit that timed out without a fault, and sent nothing. They had kept the seed's pieces of 400 or 1,000 bytes.
-A coordinator sends one piece per 4 ms, so one value of 1 MiB paused its pieces for up to 10 s, against milliseconds on a real node. The test now uses the default size.
+**A wrong setting of that test.** Seeds 72000073 and 72000379 had a small commit that timed out without a fault, and sent nothing. They had kept the seed's pieces of 400 bytes.
+A coordinator sends one piece per 4 ms, so one value of 1 MiB paused its pieces for up to 10 s, against milliseconds on a real node. The test now uses the default size. A model that did not write the change confirmed the cause, and saw 12 of 16 seeds fail without the fix, against 7 before.
