@@ -7,7 +7,7 @@ const (
 	// Earliest is the lowest version that this release can write.
 	Earliest Version = 1
 	// Latest is the highest version of this release.
-	Latest Version = 1
+	Latest Version = 2
 )
 
 // Rehearsal is the gate of a version that no release supports. Tests upgrade to it, so that

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -23,6 +24,8 @@ var zoneNames = [directory.ReplicaCount]string{"a", "b", "c"}
 // Config describes a new cluster. The zero value is three nodes and one range.
 type Config struct {
 	Seed uint64
+	// InitialVersion is the cluster's first version, and the highest of a host without HasNextRelease. Zero is clusterversion.Latest.
+	InitialVersion clusterversion.Version
 	// MaxVerificationPause is as in node.Config.
 	MaxVerificationPause time.Duration
 	// IgnoresAbandonmentTime is as in node.Config.
@@ -81,12 +84,13 @@ type Cluster struct {
 // returns, so a test usually calls WaitUntilConverged next. It must call Close.
 func NewCluster(config Config) (*Cluster, error) {
 	config.NodeCount = cmp.Or(config.NodeCount, directory.ReplicaCount)
+	config.InitialVersion = cmp.Or(config.InitialVersion, clusterversion.Latest)
 	config.ShardCount = cmp.Or(config.ShardCount, 1)
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	c := &Cluster{config: config, random: newRandom(config.Seed, streamCluster), metrics: metrics.New(), storeIDs: map[kv.NodeID]uint64{}}
 	c.tracer = tracer{scheduler: &c.scheduler, output: config.Trace}
 	c.Network = newNetwork(c)
-	layout := directory.Layout{ClusterID: clusterID, GroupCount: config.GroupCount, Settings: config.Settings}
+	layout := directory.Layout{ClusterID: clusterID, GroupCount: config.GroupCount, Settings: config.Settings, ActiveVersion: config.InitialVersion}
 	for _, key := range config.SplitKeys {
 		layout.SplitKeys = append(layout.SplitKeys, []byte(key))
 	}

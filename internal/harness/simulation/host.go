@@ -35,7 +35,7 @@ type Host struct {
 	IsNextStartKilled bool
 	// FreeDiskBytes is what the node measures. Zero is an empty disk.
 	FreeDiskBytes uint64
-	// HasNextRelease selects the binary of the next start: one that also supports clusterversion.Rehearsal.
+	// HasNextRelease selects the binary of the next start: one that also supports Cluster.GetNextVersion.
 	HasNextRelease bool
 	// IgnoresNodeIDOffset is the field of node.Config for the next start.
 	IgnoresNodeIDOffset bool
@@ -141,7 +141,7 @@ func (h *Host) Restart() {
 	}
 }
 
-// requestJoin asks a random node to register the host, and repeats until one has.
+// requestJoin asks a random other host to register the host, and repeats until one has.
 func (h *Host) requestJoin(storeID uint64) {
 	c := h.cluster
 	registered := false
@@ -151,7 +151,11 @@ func (h *Host) requestJoin(storeID uint64) {
 			return
 		}
 		c.Schedule(joinRetryInterval, sendRequest)
-		peer := sampleElement(c.random, c.Hosts...).process
+		sampled := h
+		for sampled == h {
+			sampled = sampleElement(c.random, c.Hosts...)
+		}
+		peer := sampled.process
 		if peer == nil {
 			return
 		}

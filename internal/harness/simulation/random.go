@@ -20,6 +20,7 @@ const (
 	streamFeedConsumers
 	streamVerification
 	streamDeletions
+	streamInitialVersion
 )
 
 type random struct{ *rand.Rand }

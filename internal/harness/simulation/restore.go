@@ -65,7 +65,7 @@ func (r *restoreRun) executeRestore() error {
 			r.runningCount--
 		})
 	}
-	duration, hasUpgrade := r.scenario.roundDuration, r.operatorRandom.sampleChance(upgradeChance)
+	duration, hasUpgrade := r.scenario.roundDuration, r.sampleUpgrade()
 	if hasUpgrade {
 		r.scheduleUpgrade()
 	}

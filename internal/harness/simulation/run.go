@@ -65,6 +65,7 @@ func (s *scenario) runWith(trace io.Writer, execute func(*run) error) (Result, e
 		fmt.Fprintf(trace, "scenario %+v\n", *s)
 	}
 	s.config.Trace = trace
+	s.config.InitialVersion = sampleInitialVersion(seed)
 	s.config.MaxVerificationPause = sampleVerificationPause(seed)
 	s.config.IgnoresAbandonmentTime = s.sampleDeletions(newRandom(seed, streamDeletions))
 	cluster, err := NewCluster(s.config)
@@ -96,7 +97,7 @@ func (r *run) executePhases() error {
 	if err := r.runClient(clientTimeout, (*client).openAccounts); err != nil {
 		return fmt.Errorf("open accounts: %w", err)
 	}
-	if r.operatorRandom.sampleChance(upgradeChance) {
+	if r.sampleUpgrade() {
 		if err := r.executeUpgradeRound(); err != nil {
 			return fmt.Errorf("upgrade: %w", err)
 		}

@@ -13,19 +13,23 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
-// NextVersion is the highest cluster version of a host with Host.HasNextRelease.
-const NextVersion = clusterversion.Version(clusterversion.Rehearsal)
+// GetInitialVersion returns Config.InitialVersion.
+func (c *Cluster) GetInitialVersion() clusterversion.Version { return c.config.InitialVersion }
+
+// GetNextVersion returns the highest cluster version of a host with Host.HasNextRelease.
+// After clusterversion.Latest, it is that of clusterversion.Rehearsal.
+func (c *Cluster) GetNextVersion() clusterversion.Version { return c.config.InitialVersion + 1 }
 
 func (h *Host) getSupportedVersions() clusterversion.Range {
 	if h.HasNextRelease {
-		return clusterversion.Range{Min: clusterversion.Latest, Max: NextVersion}
+		return clusterversion.Range{Min: h.cluster.GetInitialVersion(), Max: h.cluster.GetNextVersion()}
 	}
-	return clusterversion.Range{Min: clusterversion.Earliest, Max: clusterversion.Latest}
+	return clusterversion.Range{Min: clusterversion.Earliest, Max: h.cluster.GetInitialVersion()}
 }
 
 // NeedsNextRelease reports whether the present release would exit on the host's disk.
 func (h *Host) NeedsNextRelease() bool {
-	return mvcc.CheckFormatMarker(mvcc.Options{Directory: storeDirectory, FS: h.disk.store, MaxClusterVersion: clusterversion.Latest}) != nil
+	return mvcc.CheckFormatMarker(mvcc.Options{Directory: storeDirectory, FS: h.disk.store, MaxClusterVersion: h.cluster.GetInitialVersion()}) != nil
 }
 
 // StartFinalization runs `parakv upgrade finalize` on a running host. It calls done unless the host crashes first.
@@ -57,8 +61,19 @@ func (h *Host) upgradeFormerMember(rejection error) bool {
 	return true
 }
 
-// upgradeChance is the share of seeds with an upgrade.
-const upgradeChance = 0.3
+// sampleInitialVersion starts a third of the seeds as a cluster of the previous release.
+func sampleInitialVersion(seed uint64) clusterversion.Version {
+	return sampleElement(newRandom(seed, streamInitialVersion), clusterversion.Earliest, clusterversion.Latest, clusterversion.Latest)
+}
+
+// sampleUpgrade reports whether the run has an upgrade. One to clusterversion.Latest is more frequent than one to the rehearsal version.
+func (r *run) sampleUpgrade() bool {
+	chance := 0.3
+	if r.cluster.GetInitialVersion() < clusterversion.Latest {
+		chance = 0.6
+	}
+	return r.operatorRandom.sampleChance(chance)
+}
 
 // executeUpgradeRound runs an upgrade during a round of load and faults, and then completes it.
 func (r *run) executeUpgradeRound() error {
@@ -149,10 +164,10 @@ func (r *run) completeUpgrade() error {
 	return c.WaitUntilFinalized(operator)
 }
 
-// WaitUntilFinalized runs the cluster until every node is marked for NextVersion, and writes it in all its replicas.
+// WaitUntilFinalized runs the cluster until every node is marked for GetNextVersion, and writes it in all its replicas.
 func (c *Cluster) WaitUntilFinalized(observer *Host) error {
 	isBehind := func(node *parakvv1.NodeVersions) bool {
-		return min(node.MarkedVersion, node.WrittenVersion) < uint32(NextVersion)
+		return min(node.MarkedVersion, node.WrittenVersion) < uint32(c.GetNextVersion())
 	}
 	for deadline := c.now + inspectionTimeout; ; {
 		status, err := c.GetUpgradeStatus(observer)
@@ -160,7 +175,7 @@ func (c *Cluster) WaitUntilFinalized(observer *Host) error {
 			return err
 		}
 		if c.now >= deadline {
-			return fmt.Errorf("%w: a node is below cluster_version=%d: %v", ErrTimeout, NextVersion, status)
+			return fmt.Errorf("%w: a node is below cluster_version=%d: %v", ErrTimeout, c.GetNextVersion(), status)
 		}
 		if err := c.RunFor(convergencePollInterval); err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 func buildEntry(builder *EntryBuilder, change string) (entry, commands []byte) {
 	update := &UpdateDirectory{Change: []byte(change)}
 	builder.AddCommand(update)
-	return builder.Finish(7), Encode(update, clusterversion.Latest)
+	return builder.Finish(7), Encode(update, clusterversion.Initial)
 }
 
 func TestEntriesAreCompressedWithinLimits(t *testing.T) {

@@ -44,7 +44,7 @@ func TestEntryRoundTripsAndRejectsAnotherVersion(t *testing.T) {
 		}
 		remaining = remaining[byteCount:]
 	}
-	encoded[0] += 2 // The version between them is that of clusterversion.Rehearsal.
+	encoded[0] += uint8(clusterversion.Rehearsal) // From clusterversion.Initial to the first version above the rehearsal.
 	if _, _, err := new(command.EntryDecoder).DecodeEntry(encoded); !errors.Is(err, codec.ErrMalformed) || len(remaining) > 0 {
 		t.Fatalf("error=%v for version=%d with remaining_bytes=%d, expected ErrMalformed and 0", err, encoded[0], len(remaining))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/parity"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
@@ -45,12 +46,12 @@ func TestEarlierReleaseFailsBeforeItChangesTheStore(t *testing.T) {
 }
 
 func TestStoreOfALaterReleaseIsRejectedUnchanged(t *testing.T) {
-	files := createStoreFiles(t, 3)
-	for _, name := range []string{fmt.Sprint(tablefs.FormatMarkerPrefix, formatVersion+1), "staged-1.sst", "000900.sst.parity"} {
+	files, laterVersion := createStoreFiles(t, 3), getFormatVersion(clusterversion.Latest)+1
+	for _, name := range []string{fmt.Sprint(tablefs.FormatMarkerPrefix, laterVersion), "staged-1.sst", "000900.sst.parity"} {
 		requireNoError(t, createEmptyFile(files.options, name))
 	}
 	expected := files.readAllFiles()
-	if _, err := Open(files.options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), fmt.Sprint("format_version=", formatVersion+1)) {
+	if _, err := Open(files.options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), fmt.Sprint("format_version=", laterVersion)) {
 		t.Fatalf("error=%v, expected one that names format_version and is not ErrCorrupt", err)
 	}
 	requireEqual(t, "files", files.readAllFiles(), expected)

@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -21,6 +22,16 @@ const (
 	stateReady      = parakvv1.UpgradeState_UPGRADE_STATE_READY
 	stateFinalizing = parakvv1.UpgradeState_UPGRADE_STATE_FINALIZING
 )
+
+// runForEachUpgrade runs test with each initial version that this release can write.
+func runForEachUpgrade(t *testing.T, config simulation.Config, test func(*testing.T, simulation.Config)) {
+	t.Parallel()
+	for version := clusterversion.Earliest; version <= clusterversion.Latest; version++ {
+		initial := config
+		initial.InitialVersion = version
+		t.Run(fmt.Sprintf("from_version=%d", version), func(t *testing.T) { test(t, initial) })
+	}
+}
 
 func (s *script) installRelease(isNext bool, hosts ...*simulation.Host) {
 	s.Helper()
@@ -57,7 +68,7 @@ func (s *script) finalizeUpgrade() {
 	s.Helper()
 	s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
 	s.requireSuccess(s.cluster.WaitUntilFinalized(s.observer))
-	s.requireUpgradeState(stateFinalized, simulation.NextVersion)
+	s.requireUpgradeState(stateFinalized, s.cluster.GetNextVersion())
 }
 
 func (s *script) getVersions(host *simulation.Host) wire.VersionReport {
@@ -69,145 +80,161 @@ func (s *script) getVersions(host *simulation.Host) wire.VersionReport {
 }
 
 func TestNodesReturnToTheEarlierReleaseUntilTheFinalization(t *testing.T) {
-	s := startScript(t)
-	s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
-	s.requireUpgradeState(stateFinalized, clusterversion.Latest)
+	runForEachUpgrade(t, simulation.Config{}, func(t *testing.T, config simulation.Config) {
+		s := startScriptWith(t, config)
+		s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
+		s.requireUpgradeState(stateFinalized, s.cluster.GetInitialVersion())
 
-	s.installRelease(true, s.cluster.Hosts[1:]...)
-	s.commitBatch(makeTransfer(10)...)
-	s.requireCause(s.cluster.FinalizeUpgrade(s.observer), upgrade.ErrMixedReleases)
-	s.requireUpgradeState(stateRolling, clusterversion.Latest)
-	s.installRelease(true, s.cluster.Hosts[0])
-	s.commitBatch(makeTransfer(10)...)
-	s.requireUpgradeState(stateReady, clusterversion.Latest)
-	for _, host := range s.cluster.Hosts {
-		requireBelow(s, "replica_version", s.getVersions(host).Replicas.Max, simulation.NextVersion)
-	}
+		s.installRelease(true, s.cluster.Hosts[1:]...)
+		s.commitBatch(makeTransfer(10)...)
+		s.requireCause(s.cluster.FinalizeUpgrade(s.observer), upgrade.ErrMixedReleases)
+		s.requireUpgradeState(stateRolling, s.cluster.GetInitialVersion())
+		s.installRelease(true, s.cluster.Hosts[0])
+		s.commitBatch(makeTransfer(10)...)
+		s.requireUpgradeState(stateReady, s.cluster.GetInitialVersion())
+		for _, host := range s.cluster.Hosts {
+			requireBelow(s, "replica_version", s.getVersions(host).Replicas.Max, s.cluster.GetNextVersion())
+		}
 
-	s.installRelease(false, s.cluster.Hosts...)
-	s.requireBalances(80, 120)
-	s.installRelease(true, s.cluster.Hosts...)
-	s.finalizeUpgrade()
-	s.commitBatch(makeTransfer(10)...)
-	crashHosts(s.cluster.Hosts...)
-	for _, host := range s.cluster.Hosts {
-		requireEqual(s, "needs_next_release", host.NeedsNextRelease(), true)
-	}
-	s.healFaults()
-	s.requireBalances(70, 130)
+		s.installRelease(false, s.cluster.Hosts...)
+		s.requireBalances(80, 120)
+		s.installRelease(true, s.cluster.Hosts...)
+		s.finalizeUpgrade()
+		s.commitBatch(makeTransfer(10)...)
+		crashHosts(s.cluster.Hosts...)
+		for _, host := range s.cluster.Hosts {
+			requireEqual(s, "needs_next_release", host.NeedsNextRelease(), true)
+		}
+		s.healFaults()
+		s.requireBalances(70, 130)
+	})
 }
 
 func TestFinalizationWithAMissingNodeMarksNoStore(t *testing.T) {
-	s := startScriptWithNextRelease(t, simulation.Config{})
-	crashHosts(s.rival)
-	s.requireCause(s.cluster.FinalizeUpgrade(s.observer), upgrade.ErrNodeMissing)
-	s.installRelease(false, s.cluster.Hosts...)
-	s.requireUpgradeState(stateFinalized, clusterversion.Latest)
+	runForEachUpgrade(t, simulation.Config{}, func(t *testing.T, config simulation.Config) {
+		s := startScriptWithNextRelease(t, config)
+		crashHosts(s.rival)
+		s.requireCause(s.cluster.FinalizeUpgrade(s.observer), upgrade.ErrNodeMissing)
+		s.installRelease(false, s.cluster.Hosts...)
+		s.requireUpgradeState(stateFinalized, s.cluster.GetInitialVersion())
+	})
 }
 
 func TestDowngradeDuringAFinalizationKeepsTheActiveVersion(t *testing.T) {
-	s := startScriptWithNextRelease(t, simulation.Config{})
-	s.rival.BackgroundDelay = stepTimeout
-	var results []error
-	s.observer.StartFinalization(func(err error) { results = append(results, err) })
-	s.waitUntil("a store is marked", s.observer.NeedsNextRelease)
-	crashHosts(s.rival)
-	s.rival.BackgroundDelay = 0
-	s.installRelease(false, s.rival)
-	s.waitUntil("the finalization ends", func() bool { return len(results) > 0 })
+	runForEachUpgrade(t, simulation.Config{}, func(t *testing.T, config simulation.Config) {
+		s := startScriptWithNextRelease(t, config)
+		s.rival.BackgroundDelay = stepTimeout
+		var results []error
+		s.observer.StartFinalization(func(err error) { results = append(results, err) })
+		s.waitUntil("a store is marked", s.observer.NeedsNextRelease)
+		crashHosts(s.rival)
+		s.rival.BackgroundDelay = 0
+		s.installRelease(false, s.rival)
+		s.waitUntil("the finalization ends", func() bool { return len(results) > 0 })
 
-	s.requireCause(results[0], upgrade.ErrNodeUnmarked)
-	s.requireUpgradeState(stateFinalizing, clusterversion.Latest)
-	s.commitBatch(makeTransfer(10)...)
-	s.installRelease(true, s.rival)
-	s.finalizeUpgrade()
+		s.requireCause(results[0], upgrade.ErrNodeUnmarked)
+		s.requireUpgradeState(stateFinalizing, s.cluster.GetInitialVersion())
+		s.commitBatch(makeTransfer(10)...)
+		s.installRelease(true, s.rival)
+		s.finalizeUpgrade()
+	})
 }
 
 func TestJoinOfTheEarlierReleaseAndFinalizationExcludeEachOther(t *testing.T) {
-	s := startScriptWithNextRelease(t, simulation.Config{})
-	s.rival.BackgroundDelay = quietPeriod
-	var results []error
-	s.observer.StartFinalization(func(err error) { results = append(results, err) })
-	s.waitUntil("a store is marked", s.observer.NeedsNextRelease)
-	joined := s.cluster.AddHost("a")
-	s.waitUntil("the finalization ends", func() bool { return len(results) > 0 })
-	s.requireCause(results[0], upgrade.ErrNodeUnmarked)
+	runForEachUpgrade(t, simulation.Config{}, func(t *testing.T, config simulation.Config) {
+		s := startScriptWithNextRelease(t, config)
+		s.rival.BackgroundDelay = quietPeriod
+		var results []error
+		s.observer.StartFinalization(func(err error) { results = append(results, err) })
+		s.waitUntil("a store is marked", s.observer.NeedsNextRelease)
+		joined := s.cluster.AddHost("a")
+		s.waitUntil("the finalization ends", func() bool { return len(results) > 0 })
+		s.requireCause(results[0], upgrade.ErrNodeUnmarked)
 
-	s.installRelease(true, joined)
-	s.finalizeUpgrade()
-	earlier := clusterversion.Range{Min: clusterversion.Earliest, Max: clusterversion.Latest}
-	s.observer.GetNode().RegisterNode(1, 0, "late:7000", "a", earlier, func(_ kv.NodeID, _ *directory.Directory, err error) { results = append(results, err) })
-	s.waitUntil("the join ends", func() bool { return len(results) > 1 })
-	s.requireCause(results[1], clusterversion.ErrUnsupported)
+		s.installRelease(true, joined)
+		s.finalizeUpgrade()
+		earlier := clusterversion.Range{Min: clusterversion.Earliest, Max: s.cluster.GetInitialVersion()}
+		s.observer.GetNode().RegisterNode(1, 0, "late:7000", "a", earlier, func(_ kv.NodeID, _ *directory.Directory, err error) { results = append(results, err) })
+		s.waitUntil("the join ends", func() bool { return len(results) > 1 })
+		s.requireCause(results[1], clusterversion.ErrUnsupported)
+	})
 }
 
 func TestGroupTakesTheVersionOfAPrepareWithoutItsDirectory(t *testing.T) {
-	s := startScriptWithNextRelease(t, simulation.Config{})
-	leader, successor, follower := s.getInitialMembers(bob)
-	for _, host := range []*simulation.Host{leader, successor, follower} {
-		s.holdMessages(messages{class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult), to: host})
-	}
-	s.requireSuccess(s.cluster.FinalizeUpgrade(s.rival))
-	s.commitBatch(makeTransfer(10)...)
-	s.transferLease(bob, successor)
-	s.submitBatch(successor, makeTransfer(10)...).requireCommit()
+	runForEachUpgrade(t, simulation.Config{}, func(t *testing.T, config simulation.Config) {
+		s := startScriptWithNextRelease(t, config)
+		leader, successor, follower := s.getInitialMembers(bob)
+		for _, host := range []*simulation.Host{leader, successor, follower} {
+			s.holdMessages(messages{class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult), to: host})
+		}
+		s.requireSuccess(s.cluster.FinalizeUpgrade(s.rival))
+		s.commitBatch(makeTransfer(10)...)
+		s.transferLease(bob, successor)
+		s.submitBatch(successor, makeTransfer(10)...).requireCommit()
 
-	versions := s.getVersions(successor)
-	requireEqual(s, "cached_version", versions.Active, clusterversion.Latest)
-	requireEqual(s, "replica_version", versions.Replicas.Max, simulation.NextVersion)
-	s.requireBalances(80, 120)
+		versions := s.getVersions(successor)
+		requireEqual(s, "cached_version", versions.Active, s.cluster.GetInitialVersion())
+		requireEqual(s, "replica_version", versions.Replicas.Max, s.cluster.GetNextVersion())
+		s.requireBalances(80, 120)
+	})
 }
 
 func TestPrepareOfTheEarlierVersionEntersAnEntryOfTheNext(t *testing.T) {
-	s := startScriptWithNextRelease(t, simulation.Config{})
-	delayed := s.holdMessages(messages{class: matchKinds(wire.KindPrepareBatch), key: bob})
-	transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
-	s.awaitRecordCount(alice, 1)
-	s.finalizeUpgrade()
-	delayed.releaseMessages()
+	runForEachUpgrade(t, simulation.Config{}, func(t *testing.T, config simulation.Config) {
+		s := startScriptWithNextRelease(t, config)
+		delayed := s.holdMessages(messages{class: matchKinds(wire.KindPrepareBatch), key: bob})
+		transfer := s.submitBatch(s.coordinator, makeTransfer(10)...)
+		s.awaitRecordCount(alice, 1)
+		s.finalizeUpgrade()
+		delayed.releaseMessages()
 
-	transfer.requireCommit()
-	s.requireBalances(90, 110)
+		transfer.requireCommit()
+		s.requireBalances(90, 110)
+	})
 }
 
 func TestLocksOfTheEarlierVersionPassThroughASnapshotAndAHandover(t *testing.T) {
-	s := startScriptWithNextRelease(t, smallLogs)
-	s.holdMessages(messages{class: resolutions})
-	s.holdMessages(messages{class: recoveryRequests})
-	s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
-	s.finalizeUpgrade()
-	_, lagging, _ := s.getInitialMembers(bob)
-	crashHosts(lagging)
-	s.fillGroup()
-	lagging.Restart()
-	s.awaitEvent("snapshot_installed")
-	s.handOver(bob, carol)
-	s.awaitLockCount(carol, 1)
+	runForEachUpgrade(t, smallLogs, func(t *testing.T, config simulation.Config) {
+		s := startScriptWithNextRelease(t, config)
+		s.holdMessages(messages{class: resolutions})
+		s.holdMessages(messages{class: recoveryRequests})
+		s.submitBatch(s.coordinator, makeTransfer(10)...).requireCommit()
+		s.finalizeUpgrade()
+		_, lagging, _ := s.getInitialMembers(bob)
+		crashHosts(lagging)
+		s.fillGroup()
+		lagging.Restart()
+		s.awaitEvent("snapshot_installed")
+		s.handOver(bob, carol)
+		s.awaitLockCount(carol, 1)
 
-	crashHosts(s.cluster.Hosts...)
-	s.healFaults()
-	s.requireBalances(90, 110)
+		crashHosts(s.cluster.Hosts...)
+		s.healFaults()
+		s.requireBalances(90, 110)
+	})
 }
 
 func TestDisplacedNodeThatMissedTheFinalizationMarksItsStoreOnItsReturn(t *testing.T) {
-	s := startScriptWithNextRelease(t, simulation.Config{})
-	// Without a majority, the groups of bob and carol keep counting the node, so it is not retired.
-	leader, absent, follower := s.getInitialMembers(bob)
-	crashHosts(absent)
-	s.partitionHost(leader, follower)
-	setState := func(state directory.NodeState) {
-		s.editDirectory(func(next *directory.Directory) error {
-			next.FindNode(absent.GetID()).State = state
-			return nil
-		})
-	}
-	setState(directory.NodeDisplaced)
-	s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
-	s.requireUpgradeState(stateFinalizing, simulation.NextVersion)
-	requireEqual(s, "needs_next_release", absent.NeedsNextRelease(), false)
+	runForEachUpgrade(t, simulation.Config{}, func(t *testing.T, config simulation.Config) {
+		s := startScriptWithNextRelease(t, config)
+		// Without a majority, the groups of bob and carol keep counting the node, so it is not retired.
+		leader, absent, follower := s.getInitialMembers(bob)
+		crashHosts(absent)
+		s.partitionHost(leader, follower)
+		setState := func(state directory.NodeState) {
+			s.editDirectory(func(next *directory.Directory) error {
+				next.FindNode(absent.GetID()).State = state
+				return nil
+			})
+		}
+		setState(directory.NodeDisplaced)
+		s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
+		s.requireUpgradeState(stateFinalizing, s.cluster.GetNextVersion())
+		requireEqual(s, "needs_next_release", absent.NeedsNextRelease(), false)
 
-	setState(directory.NodeActive)
-	s.healFaults()
-	requireEqual(s, "unmarked_index", slices.IndexFunc(s.cluster.Hosts, func(host *simulation.Host) bool { return !host.NeedsNextRelease() }), -1)
-	s.requireBalances(100, 100)
+		setState(directory.NodeActive)
+		s.healFaults()
+		requireEqual(s, "unmarked_index", slices.IndexFunc(s.cluster.Hosts, func(host *simulation.Host) bool { return !host.NeedsNextRelease() }), -1)
+		s.requireBalances(100, 100)
+	})
 }
