@@ -132,6 +132,9 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 		fmt.Fprintln(table, "\nNo remaining disk shows signs of loss. No commit is lost, unless an unconfirmed one was restored from a volume snapshot or ignores syncs.")
 	}
 	fmt.Fprintln(table, "An abandonment ends every position of the change feed. Afterwards, start a new continuous backup and standby, and each consumer from a snapshot.")
+	if err := plan.CheckReleases(); err != nil {
+		fmt.Fprintf(table, "The abandonment would be refused: %v.\n", err)
+	}
 	if plan.DependentGroupCount > 0 {
 		fmt.Fprintf(table, "Warning: %s.\n", describeDependentGroups(plan))
 	}

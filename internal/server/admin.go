@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
@@ -115,6 +117,9 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 	if err != nil {
 		return nil, err
 	}
+	if err := checkAbandonmentRequest(request, d.node.GetDirectory().ActiveVersion); err != nil {
+		return nil, err
+	}
 	// The second call prepares again, because it may arrive after the preparation has expired and the node has returned.
 	id := kv.NodeID(request.NodeId)
 	rejection, err := frontend.WaitForCallback(ctx, d.backend, func(done func(error)) { d.node.PrepareAbandonment(id, done) })
@@ -125,6 +130,15 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 		return nil, status.Error(codes.FailedPrecondition, rejection.Error())
 	}
 	return &parakvv1.AbandonNodeResponse{}, err
+}
+
+// checkAbandonmentRequest refuses the command of an earlier release, which abandons a node also beside one of v0.1.1.
+func checkAbandonmentRequest(request *parakvv1.AbandonNodeRequest, activeVersion clusterversion.Version) error {
+	if request.ReleasesChecked || activeVersion.HasGate(clusterversion.HistoryTimes) {
+		return nil
+	}
+	return status.Error(codes.FailedPrecondition, "releases_checked is not set, although a node of v0.1.1 would continue feeds and snapshots across the abandonment; "+
+		"use the command of release "+buildinfo.Release)
 }
 
 func (s *adminService) SetFaults(_ context.Context, request *parakvv1.SetFaultsRequest) (*parakvv1.SetFaultsResponse, error) {

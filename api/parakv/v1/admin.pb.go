@@ -950,9 +950,12 @@ type AbandonNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Only drops the node's messages for 5 seconds. With or without it, the call fails if the node sends heartbeats.
-	Prepare       bool `protobuf:"varint,2,opt,name=prepare,proto3" json:"prepare,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prepare bool `protobuf:"varint,2,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// Confirms that no running node has v0.1.1 or an earlier release, which would continue feeds and
+	// snapshots across the abandonment. At cluster version 1, the call fails without it.
+	ReleasesChecked bool `protobuf:"varint,3,opt,name=releases_checked,json=releasesChecked,proto3" json:"releases_checked,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AbandonNodeRequest) Reset() {
@@ -995,6 +998,13 @@ func (x *AbandonNodeRequest) GetNodeId() uint32 {
 func (x *AbandonNodeRequest) GetPrepare() bool {
 	if x != nil {
 		return x.Prepare
+	}
+	return false
+}
+
+func (x *AbandonNodeRequest) GetReleasesChecked() bool {
+	if x != nil {
+		return x.ReleasesChecked
 	}
 	return false
 }
@@ -1268,10 +1278,11 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x14TransferLeaseRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0etarget_node_id\x18\x02 \x01(\rR\ftargetNodeId\"\x17\n" +
-	"\x15TransferLeaseResponse\"G\n" +
+	"\x15TransferLeaseResponse\"r\n" +
 	"\x12AbandonNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
-	"\aprepare\x18\x02 \x01(\bR\aprepare\"\x15\n" +
+	"\aprepare\x18\x02 \x01(\bR\aprepare\x12)\n" +
+	"\x10releases_checked\x18\x03 \x01(\bR\x0freleasesChecked\"\x15\n" +
 	"\x13AbandonNodeResponse\"\xff\x02\n" +
 	"\x10SetFaultsRequest\x12(\n" +
 	"\x10blocked_node_ids\x18\x01 \x03(\rR\x0eblockedNodeIds\x126\n" +

@@ -10,6 +10,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 )
 
@@ -20,9 +21,21 @@ const (
 	abandonTimeout = time.Minute
 )
 
+// CheckReleases fails while the plan has OutdatedNodeIDs.
+func (p *Plan) CheckReleases() error {
+	if len(p.OutdatedNodeIDs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("node %s runs v0.1.1 or earlier, so a backup, a standby or a consumer of the change feed could combine lost commits with later ones; "+
+		"first restart it with this release", clusterstatus.FormatNodeIDs(p.OutdatedNodeIDs))
+}
+
 // Execute calls every node that is up, in two phases. A node that returned in between could
 // otherwise make one survivor quarantine its store while the other rejects that node.
 func (p *Plan) Execute(ctx context.Context, pool *adminclient.Pool) error {
+	if err := p.CheckReleases(); err != nil {
+		return fmt.Errorf("no node was abandoned: %w", err)
+	}
 	if err := p.callNodes(ctx, pool, true, prepareTimeout); err != nil {
 		return fmt.Errorf("no node was abandoned: %w", err)
 	}
@@ -41,7 +54,7 @@ func (p *Plan) callNodes(ctx context.Context, pool *adminclient.Pool, isPreparat
 		addresses = append(addresses, p.upAddresses...)
 	}
 	return errors.Join(pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) error {
-		request := &parakvv1.AbandonNodeRequest{NodeId: p.NodeIDs[index/len(p.upAddresses)], Prepare: isPreparation}
+		request := &parakvv1.AbandonNodeRequest{NodeId: p.NodeIDs[index/len(p.upAddresses)], Prepare: isPreparation, ReleasesChecked: true}
 		_, err := parakvv1.NewAdminClient(connection).AbandonNode(ctx, request)
 		return err
 	})...)

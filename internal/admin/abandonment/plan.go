@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 )
@@ -37,6 +38,8 @@ type Plan struct {
 	OtherDownNodeIDs []uint32 `json:"other_down_node_ids"`
 	// ResumesSystemGroup is set if that is one of the resumed groups. Directory changes then wait for OtherDownNodeIDs.
 	ResumesSystemGroup bool `json:"resumes_system_group"`
+	// OutdatedNodeIDs are running nodes of v0.1.1 or earlier, which would continue feeds and snapshots across the abandonment.
+	OutdatedNodeIDs []uint32 `json:"outdated_node_ids,omitempty"`
 
 	upAddresses []string
 }
@@ -123,6 +126,9 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 		switch {
 		case node.State == clusterstatus.NodeStateUp:
 			p.upAddresses = append(p.upAddresses, node.Address)
+			if isOutdatedRelease(node.Version) {
+				p.OutdatedNodeIDs = append(p.OutdatedNodeIDs, node.NodeID)
+			}
 			if slices.Contains(survivorIDs, node.NodeID) {
 				p.addSurvivor(node, slices.Contains(unconfirmedIDs, node.NodeID), slices.Contains(rowSourceIDs, node.NodeID))
 			}
@@ -131,6 +137,12 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 		}
 	}
 	return p
+}
+
+// isOutdatedRelease takes a buildinfo.GetVersion. Builds before v0.1.0 cannot run beside a later one.
+func isOutdatedRelease(version string) bool {
+	release, _, _ := strings.Cut(version, "+")
+	return release == "v0.1.0" || release == "v0.1.1"
 }
 
 // addSurvivor ignores the signs in the log of a node whose replicas in these groups were confirmed since.

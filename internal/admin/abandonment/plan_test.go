@@ -2,9 +2,12 @@ package abandonment
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 )
 
 // makeReport has nodes 1, 4 and 7 of zone a down, and node 5 of zone b. Group 1 waits
@@ -79,5 +82,24 @@ func TestPlanReportsASurvivorWithTheOnlyCopyOfRows(t *testing.T) {
 	report.UnavailableGroups[0].RowSourceNodeIDs = []uint32{2}
 	if p := MakePlan(report, []uint32{1}); !p.HasLossSigns || fmt.Sprint(p.Survivors) != "[{2 b true [only_copy]} {3 c false []}]" {
 		t.Errorf("plan=%+v, expected the sign only_copy on node 2", p)
+	}
+}
+
+func TestPlanWithARunningNodeOfAnOutdatedReleaseCallsNoNode(t *testing.T) {
+	for version, isOutdated := range map[string]bool{"v0.1.0": true, "v0.1.1": true, "v0.1.1+1a2b3c4.dirty": true, "v0.1.2": false, "v0.1.10": false, buildinfo.GetVersion(): false} {
+		report := makeReport()
+		report.Nodes[0].Version, report.Nodes[1].Version = "v0.1.1", version
+		plan := MakePlan(report, []uint32{1})
+		if err := plan.CheckReleases(); (err != nil) != isOutdated {
+			t.Errorf("version=%s: error=%v, expected is_outdated=%t", version, err, isOutdated)
+		}
+		if !isOutdated {
+			continue
+		}
+		pool := &adminclient.Pool{}
+		if err := plan.Execute(t.Context(), pool); err == nil || !strings.Contains(err.Error(), "node 2 runs v0.1.1") {
+			t.Errorf("version=%s: error=%v, expected a refusal that names node 2", version, err)
+		}
+		pool.Close()
 	}
 }

@@ -12,8 +12,16 @@ import (
 )
 
 // CheckNoAbandonment follows the last read at timestamp. A leaseholder refuses a read from before an
-// abandonment, but not one of v0.1.1 or earlier. So this asks the first node of a later release that responds, if any.
+// abandonment, but not one of v0.1.1 or earlier.
 func (c *Cluster) CheckNoAbandonment(ctx context.Context, timestamp client.Timestamp) error {
+	if abandonedAt := client.Timestamp(c.findStateOfLaterRelease(ctx).GetAbandonmentTimestamp()); timestamp < abandonedAt {
+		return fmt.Errorf("%w: snapshot_timestamp=%d precedes abandoned_at=%d, when the cluster may have lost commits", client.ErrHistoryExpired, timestamp, abandonedAt)
+	}
+	return nil
+}
+
+// findStateOfLaterRelease returns the state of the first node that responds and runs a release after v0.1.1, or nil.
+func (c *Cluster) findStateOfLaterRelease(ctx context.Context) *parakvv1.GetRestoreResponse {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := c.listAddresses()
@@ -33,10 +41,5 @@ func (c *Cluster) CheckNoAbandonment(ctx context.Context, timestamp client.Times
 	}
 	group.Wait()
 	close(states)
-	for state := range states {
-		if abandonedAt := client.Timestamp(state.AbandonmentTimestamp); timestamp < abandonedAt {
-			return fmt.Errorf("%w: snapshot_timestamp=%d precedes abandoned_at=%d, when the cluster may have lost commits", client.ErrHistoryExpired, timestamp, abandonedAt)
-		}
-	}
-	return nil
+	return <-states
 }

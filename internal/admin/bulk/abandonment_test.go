@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -24,7 +26,7 @@ func (n fixedStateNode) GetRestore(context.Context, *parakvv1.GetRestoreRequest)
 }
 
 func TestAbandonmentIsFoundBehindANodeOfAnEarlierRelease(t *testing.T) {
-	cluster := &Cluster{Config: Config{Pool: &adminclient.Pool{}}}
+	cluster := &Cluster{Config: Config{Pool: &adminclient.Pool{}, Client: client.Config{RequestTimeout: time.Minute}}}
 	defer cluster.Pool.Close()
 	for _, state := range []*parakvv1.GetRestoreResponse{{}, {ClusterTime: 30, AbandonmentTimestamp: 20}} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -39,4 +41,7 @@ func TestAbandonmentIsFoundBehindANodeOfAnEarlierRelease(t *testing.T) {
 		t.Errorf("error=%v, expected ErrHistoryExpired", err)
 	}
 	testcheck.RequireNoError(t, cluster.CheckNoAbandonment(t.Context(), 25))
+	if err := cluster.FinishRestore(t.Context(), 1, 0, 0); err == nil || !strings.Contains(err.Error(), "was abandoned") {
+		t.Errorf("error=%v, expected a refusal to open the cluster", err)
+	}
 }

@@ -10,6 +10,9 @@ const (
 	Latest Version = 2
 )
 
+// HistoryTimes excludes v0.1.1, which ignores the time of an abandonment and the ages of restored rows. It changes no format.
+const HistoryTimes Gate = 2
+
 // Rehearsal is the gate of a version that no release supports. Tests upgrade to it, so that
 // the procedure is exercised before a release depends on it.
 const Rehearsal = Gate(Latest + 1)

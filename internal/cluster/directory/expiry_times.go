@@ -13,6 +13,10 @@ const (
 	restoredAgeTimeSubject = ExpirySubject + 8 + iota
 	lastRuleChangeSubject
 	previousRuleChangeSubject
+	// abandonmentTimeSubject dates every Abandonment without a time that precedes the command of abandonmentDatingSubject.
+	abandonmentTimeSubject
+	// abandonmentDatingSubject holds a version, as other commands do.
+	abandonmentDatingSubject
 )
 
 func (d *Directory) putValue(subject kv.NodeID, value hlc.Timestamp) {

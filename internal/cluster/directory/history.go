@@ -35,7 +35,11 @@ func MakeHistoryID(abandonedAt hlc.Timestamp, random uint64) uint64 {
 }
 
 // GetAbandonmentTime returns a timestamp above every commit that an abandonment may have lost, or zero.
-func (d *Directory) GetAbandonmentTime() (latest hlc.Timestamp) {
+func (d *Directory) GetAbandonmentTime() hlc.Timestamp {
+	if len(d.Abandonments) == 0 {
+		return 0
+	}
+	latest := d.getValue(abandonmentTimeSubject)
 	for _, abandonment := range d.Abandonments {
 		if abandonment.hasTime() {
 			latest = max(latest, hlc.Timestamp(abandonment.HistoryID|hlc.MaxNodeID))
@@ -46,9 +50,29 @@ func (d *Directory) GetAbandonmentTime() (latest hlc.Timestamp) {
 
 func (a *Abandonment) hasTime() bool { return a.HistoryID%2 == 0 }
 
+func (d *Directory) isUndated(a Abandonment) bool {
+	return !a.hasTime() && a.Version > d.getCommandVersion(abandonmentDatingSubject)
+}
+
+// HasUndatedAbandonment reports whether GetAbandonmentTime omits an Abandonment, because v0.1.1 or an earlier release has recorded it.
+func (d *Directory) HasUndatedAbandonment() bool {
+	return slices.ContainsFunc(d.Abandonments, d.isUndated)
+}
+
+// DateAbandonments returns a successor in which every undated abandonment precedes now, or nil if there is none.
+func (d *Directory) DateAbandonments(now hlc.Timestamp) *Directory {
+	if !d.HasUndatedAbandonment() {
+		return nil
+	}
+	next := d.MakeSuccessor()
+	next.putValue(abandonmentTimeSubject, max(now, d.GetAbandonmentTime()))
+	next.putCommand(abandonmentDatingSubject)
+	return next
+}
+
 // HasAbandonmentTime reports whether GetAbandonmentTime covers an abandonment of node.
 func (d *Directory) HasAbandonmentTime(node kv.NodeID) bool {
-	return slices.ContainsFunc(d.Abandonments, func(a Abandonment) bool { return a.hasTime() && slices.Contains(a.Nodes, node) })
+	return slices.ContainsFunc(d.Abandonments, func(a Abandonment) bool { return !d.isUndated(a) && slices.Contains(a.Nodes, node) })
 }
 
 // RecordAbandonment returns the successor of d that has abandoned nodes.

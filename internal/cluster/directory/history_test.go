@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
@@ -55,6 +56,26 @@ func TestChangeThatRevertsAFinalFactIsRefused(t *testing.T) {
 		edit(cached)
 		if _, err := cached.ApplyChanges([][]byte{root.MakeSuccessor().MakeSuccessor().EncodeFullChange()}); !errors.Is(err, ErrDivergentHistory) {
 			t.Errorf("%s: error=%v, expected %v", name, err, ErrDivergentHistory)
+		}
+	}
+}
+
+func TestDateCoversOnlyTheEarlierRecordsWithoutATime(t *testing.T) {
+	const oddHistoryID = 7
+	d := buildDirectory(t, Layout{Nodes: makeNodes(6)})
+	d = d.RecordAbandonment([]kv.NodeID{1}, MakeHistoryID(hlc.MakeTimestamp(1000, 0), 0))
+	for _, node := range []kv.NodeID{2, 3} {
+		if d.DateAbandonments(hlc.MakeTimestamp(9000, 0)) != nil {
+			t.Fatalf("version=%d is dated again", d.Version)
+		}
+		recorded, now := d.RecordAbandonment([]kv.NodeID{node}, oddHistoryID+2*uint64(node)), hlc.MakeTimestamp(1000*uint64(node), 0)
+		if recorded.HasAbandonmentTime(node) || !recorded.HasAbandonmentTime(node-1) {
+			t.Fatalf("expected a time for node_id=%d, and none for node_id=%d", node-1, node)
+		}
+		var err error
+		d, err = recorded.ApplyChanges([][]byte{recorded.DateAbandonments(now).EncodeChange(recorded)})
+		if err != nil || !d.HasAbandonmentTime(node) || d.GetAbandonmentTime() != now {
+			t.Fatalf("error=%v, expected abandonment_time=%d for node_id=%d", err, now, node)
 		}
 	}
 }

@@ -86,13 +86,11 @@ func (t *Tracker) updateAbandonmentHorizon() {
 	if t.config.IgnoresAbandonmentTime {
 		return
 	}
-	horizon, recorded := t.directory.GetAbandonmentTime(), t.directory.ListAbandonedNodes()
-	for _, node := range t.abandonedNodes {
-		p := t.getOrCreatePeer(node)
-		if !slices.Contains(recorded, node) {
-			p.abandonedAt = cmp.Or(p.abandonedAt, t.config.Clock.Peek())
-		}
+	horizon := t.directory.GetAbandonmentTime()
+	for _, node := range slices.Concat(t.abandonedNodes, t.directory.ListAbandonedNodes()) {
 		if !t.directory.HasAbandonmentTime(node) {
+			p := t.getOrCreatePeer(node)
+			p.abandonedAt = cmp.Or(p.abandonedAt, t.config.Clock.Peek())
 			horizon = max(horizon, p.abandonedAt)
 		}
 	}

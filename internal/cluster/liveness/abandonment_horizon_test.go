@@ -1,12 +1,10 @@
 package liveness
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestNodeKeepsTheTimeOfAnAbandonmentThatAnEarlierReleaseRecords(t *testing.T) {
@@ -26,9 +24,15 @@ func TestRestartedNodeKnowsTheTimeOfAnAbandonmentThatAnEarlierReleaseRecorded(t 
 	c.restartNode(first)
 	first.AddAbandonment(third.id)
 	c.runUntil(time.Second, first.IsReady)
-	var violation error
-	if horizon := first.GetAbandonmentHorizon(); horizon < before {
-		violation = fmt.Errorf("abandonment_horizon=%d is below timestamp=%d, which precedes the abandonment", horizon, before)
+	requireAtLeast(t, "abandonment_horizon", first.GetAbandonmentHorizon(), before)
+
+	// With a stored time, a further restart ends no later snapshot.
+	c.directory = c.directory.DateAbandonments(first.config.Clock.Peek())
+	c.runFor(time.Second)
+	c.restartNode(first)
+	first.AddAbandonment(third.id)
+	c.runUntil(time.Second, first.IsReady)
+	if actual, expected := first.GetAbandonmentHorizon(), c.directory.GetAbandonmentTime(); actual != expected || actual < before {
+		t.Errorf("abandonment_horizon=%d, expected the stored %d, which is at least %d", actual, expected, before)
 	}
-	testcheck.ExpectFailure(t, "An abandonment during a rolling upgrade may end no feed", violation)
 }

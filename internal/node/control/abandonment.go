@@ -77,6 +77,14 @@ func (p *Placer) recordAbandonments(term uint64) bool {
 	return false
 }
 
+// dateAbandonments stores a time for the records of v0.1.1. It runs on every node, because the system group's leaseholder may run that release.
+func (p *Placer) dateAbandonments() {
+	if next := p.loop.Directory.DateAbandonments(p.loop.Clock.Peek()); next != nil && p.loop.IsReady() {
+		p.loop.Logger.Warn("an earlier release recorded an abandonment without its time, so all earlier feed positions and snapshots end", "directory_version", next.Version)
+		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})
+	}
+}
+
 func (p *Placer) mayHoldLostChange(node *directory.Node) bool {
 	return !node.Retired && !node.IsQuarantined && !p.loop.Liveness.IsAbandoned(node.ID, p.loop.Now)
 }

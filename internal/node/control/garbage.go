@@ -57,7 +57,9 @@ func (c *Collector) StartIfDue() {
 	now, settings := c.loop.Clock.Peek(), &c.loop.Directory.Settings
 	previous, period := c.periodNumber, getCollectionPeriod(settings)
 	c.periodNumber = now.Microseconds() / uint64(period.Microseconds())
-	if previous == 0 || previous >= c.periodNumber {
+	// An abandonment starts a round at once, so that the store's horizon has it before any rollback to v0.1.1.
+	lacksAbandonment := c.loop.Store.GetHorizons().Change < c.loop.Directory.GetAbandonmentTime()
+	if previous == 0 || (previous >= c.periodNumber && !lacksAbandonment) {
 		return
 	}
 	c.isRetirementDue = c.isRetirementDue || startsRetirement(previous, c.periodNumber, c.loop.NodeID)

@@ -86,6 +86,7 @@ func (p *Placer) startRepairIfDue() {
 	elapsed := p.loop.Now - p.nextRepairAt + repairInterval
 	p.nextRepairAt = p.loop.Now + repairInterval
 	p.reinstateIfDisplaced()
+	p.dateAbandonments()
 	p.refreshIfRestoreIsUnconfirmed()
 	if p.loop.Directory.Groups[kv.SystemGroupID].FindReplica(p.loop.NodeID) == 0 {
 		p.observedSince, p.planner = nil, nil

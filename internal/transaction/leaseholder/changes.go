@@ -36,8 +36,8 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 	result := &wire.ChangesResult{Horizon: ownership.Recording.Start}
 	// The locks of frozen spans have left the lock table, and the target may already commit there.
 	hasAllKeys := request.Generation == ownership.GetGeneration() && !slices.ContainsFunc(l.frozenSpans.ListSpans(), request.Spans.Overlaps)
-	// An abandonment may have lost commits, and only its record in the directory ends the positions before it.
-	if hasAllKeys && l.isRecordingStable() && !l.lacksAbandonment(l.Context.Directory.ListAbandonedNodes()) {
+	// An abandonment may have lost commits, and only its time in the directory ends the positions before it.
+	if d := l.Context.Directory; hasAllKeys && l.isRecordingStable() && !l.lacksAbandonment(d.ListAbandonedNodes()) && !d.HasUndatedAbandonment() {
 		l.findResolvedTimestamp(request.Spans, now, result)
 	}
 	if result.Resolved <= request.After {
@@ -69,7 +69,7 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 // respondWithChanges follows the read, because the store's horizon rises concurrently.
 func (l *Leaseholder) respondWithChanges(caller eventloop.Caller, after hlc.Timestamp, result *wire.ChangesResult) {
 	if result.Horizon != 0 {
-		result.Horizon = max(result.Horizon, l.state.GetHorizons().Change, l.Context.Directory.Maintenance.HistoryStart, l.getAbandonmentHorizon())
+		result.Horizon = max(result.Horizon, l.state.GetHorizons().Change, l.Context.Directory.Maintenance.HistoryStart, l.Context.Directory.GetAbandonmentTime())
 	}
 	if after < result.Horizon {
 		result = &wire.ChangesResult{Horizon: result.Horizon}
@@ -96,13 +96,4 @@ func (l *Leaseholder) findResolvedTimestamp(spans kv.SpanSet, now hlc.Timestamp,
 		}
 	}
 	result.BlockingKey = bytes.Clone(result.BlockingKey)
-}
-
-// getAbandonmentHorizon is final for a feed. While an abandonment is not recorded, reads of changes stall instead.
-func (l *Leaseholder) getAbandonmentHorizon() hlc.Timestamp {
-	d := l.Context.Directory
-	if l.lacksAbandonment(d.ListAbandonedNodes()) {
-		return d.GetAbandonmentTime()
-	}
-	return max(d.GetAbandonmentTime(), l.Context.Liveness.GetAbandonmentHorizon())
 }

@@ -15,8 +15,8 @@ those of the system group, drops the messages of a peer that knows more abandonm
 
 A tester then ran it with one node on v0.1.1, which serves such reads and records no time. A later node now keeps the time at which it learned of
 such an abandonment, and a backup or export asks one at its end (`TestNodeKeepsTheTimeOfAnAbandonmentThatAnEarlierReleaseRecords`,
-`TestAbandonmentIsFoundBehindANodeOfAnEarlierRelease`). That time is not durable, and a client's own snapshot has no such check.
-A continuous backup can still pass such an abandonment, because the earlier release serves its feed: see the known issues.
+`TestAbandonmentIsFoundBehindANodeOfAnEarlierRelease`). [A later fix](abandonment-beside-v0.1.1-ends-no-feed.md) made that time durable,
+and refuses an abandonment beside such a node.
 
 The simulation takes its deletions from the feed, so a seed with deletions sets `IgnoresAbandonmentTime` and checks its whole history as before.
 The other seeds meet the refusals. Repeating such a seed without deletions was tried first, and left its first run unchecked.
