@@ -72,6 +72,7 @@ var (
 	ElectionStarted       = defineEvent("election_started")
 	LeaderElected         = defineEvent("leader_elected")
 	LeaseTransferred      = defineEvent("lease_transfer_started")
+	RequestAwaitedLease   = defineEvent("request_awaited_lease")
 	TransferAbandoned     = defineEvent("lease_transfer_abandoned")
 	PromiseWithdrawn      = defineEvent("promise_withdrawn")
 	SilenceConfirmed      = defineEvent("silence_confirmed")

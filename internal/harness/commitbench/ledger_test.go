@@ -46,6 +46,8 @@ type ledger struct {
 	submittedCount, committedCount uint64
 	totalLatency                   time.Duration
 	finishedTransfers              delayQueue[*transfer]
+	// observeResponse may be nil.
+	observeResponse func(*transfer, *parakvv1.CommitResponse)
 	// arena is the space for keys and values. It is never reused, because a node need not release a request.
 	arena               []byte
 	allocatedArenaBytes uint64
@@ -187,6 +189,9 @@ func (t *transfer) Respond(response *parakvv1.Response) {
 	}
 	l.committedCount++
 	l.totalLatency += l.now - t.submittedAt
+	if l.observeResponse != nil {
+		l.observeResponse(t, response.GetCommitBatch())
+	}
 	*l.finishedTransfers.push(l.now + reuseDelay) = t
 }
 

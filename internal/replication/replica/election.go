@@ -102,6 +102,7 @@ func (r *Replica) admitVoteRequest(request *wire.Raft) bool {
 		if isTransfer {
 			// observeOwnVote runs only once the vote is durable, and a tick may come first.
 			r.campaignTimer = campaignTimer{r.context.Now + r.extendToRoundTrip(voteTimeout), voteSyncCount}
+			r.expectSuccessor(request.From, request.Term)
 		}
 		r.activate()
 	}

@@ -25,6 +25,9 @@ type leadership struct {
 	minoritySince time.Duration
 	// transferDeadline is set once a transfer starts, which ends the lease for the term.
 	transferDeadline time.Duration
+	transferTarget   kv.ReplicaID
+	// deferredVoteRequest is from transferTarget.
+	deferredVoteRequest *wire.Raft
 	// proposedVoters is set while a membership change is in the log but not applied.
 	proposedVoters []kv.ReplicaID
 	// membershipIndex is at or above the last applied membership change.
@@ -237,6 +240,9 @@ func (r *Replica) tickLeader() bool {
 	if l.transferDeadline != 0 && now >= l.transferDeadline {
 		r.abandonTransfer()
 		return true
+	}
+	if l.deferredVoteRequest != nil {
+		r.ScheduleFlush()
 	}
 	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0
 	isBusy = r.tickFreshReads() || isBusy

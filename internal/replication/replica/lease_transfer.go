@@ -5,11 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 const (
@@ -139,6 +142,12 @@ func (r *Replica) transferLease(target kv.NodeID) error {
 }
 
 func (r *Replica) startTransfer(target kv.ReplicaID) {
+	r.startRaftTransfer(target)
+	r.leadership.transferTarget = target
+}
+
+// startRaftTransfer ends the lease. It is the part of a transfer that the Raft library carries out without advanceTransfer.
+func (r *Replica) startRaftTransfer(target kv.ReplicaID) {
 	if r.leaseholder != nil {
 		r.leaseholder.Flush()
 	}
@@ -147,6 +156,47 @@ func (r *Replica) startTransfer(target kv.ReplicaID) {
 	r.context.Metrics.Count(metrics.LeaseTransferred)
 	r.ScheduleFlush()
 	r.activate()
+}
+
+// advanceTransfer follows the output of the Raft library, in each batch of events of a transfer.
+func (r *Replica) advanceTransfer() {
+	l := r.leadership
+	if r.successor.term <= r.term && r.areLastEntriesInTransit(l.transferTarget) {
+		// The library would wait one round for their acknowledgement. If they are lost, the target loses the election.
+		r.host.outgoing = wire.Raft{Type: uint8(raftpb.MsgTimeoutNow), From: r.id, To: l.transferTarget, Term: r.term}
+		r.sendOutgoing()
+	}
+	if request := l.deferredVoteRequest; request != nil && !r.mayStillRespond() {
+		l.deferredVoteRequest = nil
+		r.handleRaft(request)
+	}
+}
+
+// mayStillRespond reports whether a leader that transfers its lease expects to apply more entries, and to respond to their callers.
+func (r *Replica) mayStillRespond() bool {
+	return r.leaseholder != nil && r.appliedIndex < r.log.GetLastIndex() && r.hasSuccessor()
+}
+
+// deferTransferVote reports whether it has postponed the successor's request, which can overtake the acknowledgements of the last
+// entries. Their callers would otherwise repeat them with the successor. The third voter's vote suffices meanwhile.
+func (r *Replica) deferTransferVote(request *wire.Raft) bool {
+	l := r.leadership
+	if l == nil || request.From != l.transferTarget || request.Term != r.term+1 || request.GetType() != raftpb.MsgVote || !r.mayStillRespond() {
+		return false
+	}
+	l.deferredVoteRequest = wire.Retain(request).(*wire.Raft)
+	return true
+}
+
+// areLastEntriesInTransit reports whether the follower has been sent the whole log in order, but has not acknowledged all of it.
+func (r *Replica) areLastEntriesInTransit(id kv.ReplicaID) (areInTransit bool) {
+	lastIndex := r.log.GetLastIndex()
+	r.replayAndGetRaft().WithProgress(func(rawID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if rawID == uint64(id) {
+			areInTransit = progress.State == tracker.StateReplicate && progress.Next > lastIndex && progress.Match < lastIndex
+		}
+	})
+	return areInTransit
 }
 
 // abandonTransfer moves to the next term, because a delayed MsgTimeoutNow could

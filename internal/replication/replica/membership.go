@@ -292,6 +292,7 @@ func (h *Host) destroy(r *Replica) {
 	r.setMembership(membership{})
 	r.log.ResetTo(0, 0)
 	delete(h.byGroup, r.group)
+	r.releaseQueuedRequests()
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *Replica) bool { return other == r })
 	r.supersedeCheckpoint()
 	r.deleteCopyProgress()

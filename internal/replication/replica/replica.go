@@ -93,10 +93,13 @@ type Replica struct {
 	leaseholder *leaseholder.Leaseholder
 	receiver    snapshotReceiver
 	// rowGaps is set from the installation of a snapshot's state until its rows have arrived.
-	rowGaps     *rowGaps
-	directAcks  directAcks
-	probes      []probe
-	replacement replacement
+	rowGaps    *rowGaps
+	directAcks directAcks
+	probes     []probe
+	successor  successor
+	// queuedRequests wait for the end of this replica's election as successor.
+	queuedRequests []queuedRequest
+	replacement    replacement
 	// receivedAppends serves only traces.
 	receivedAppends []receivedAppend
 	// verification has the latest result of the comparison of the group's replicas.
@@ -160,6 +163,8 @@ func (r *Replica) tick() bool {
 	}
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	needsTick := r.tickRemoval()
+	r.releaseQueuedRequests()
+	needsTick = len(r.queuedRequests) > 0 || needsTick
 	needsTick = r.tickLogOnly() || needsTick
 	needsTick = r.tickRowGaps() || needsTick
 	needsTick = r.tickResynchronization() || needsTick
@@ -186,13 +191,19 @@ func (r *Replica) handleRequest(envelope *wire.Envelope) {
 	r.redirectRequest(envelope)
 }
 
-// redirectRequest responds to a request that this replica cannot serve, or relays it.
+// redirectRequest responds to a request that this replica cannot serve, or queues or relays it.
 func (r *Replica) redirectRequest(envelope *wire.Envelope) {
+	if r.queueRequest(envelope) {
+		return
+	}
 	r.recordProbe(envelope)
 	leader := r.getLiveLeader()
 	if leader != 0 && envelope.Origin == envelope.From {
 		r.context.Send(leader, *envelope)
 		return
+	}
+	if leader == 0 && envelope.Origin == 0 {
+		leader = r.GetSuccessor() // A router would take it for a leader that its relay has reached.
 	}
 	r.context.RespondToAll(envelope, &wire.Redirect{Leader: cmp.Or(leader, r.getUnlistedPeerNode()), AwaitedNode: r.getAwaitedNode()})
 }
@@ -217,7 +228,7 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 	messageType := message.GetType()
 	switch messageType {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if !r.admitVoteRequest(message) {
+		if r.deferTransferVote(message) || !r.admitVoteRequest(message) {
 			return
 		}
 		r.adoptCommittedEntry(message)
@@ -246,6 +257,9 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 	}
 	if !r.isWithheld(message) && !r.tryCatchUpStep(message) && !r.trySteadyStep(message) {
 		r.step(message.ToRaftMessage())
+	}
+	if messageType == raftpb.MsgTimeoutNow && r.role == raft.StateCandidate && r.term == message.Term+1 {
+		r.expectSuccessor(r.id, r.term)
 	}
 	if message.Term != r.term {
 		return
@@ -318,6 +332,7 @@ func (r *Replica) flush() {
 	for !r.isDestroyed {
 		r.drainReady() // A steady period can begin only after that.
 		r.compactLog()
+		r.releaseQueuedRequests()
 		if r.leaseholder != nil {
 			r.acknowledgeCommittedEntries()
 			r.sendLeaseQueryIfAwaited()
@@ -328,6 +343,9 @@ func (r *Replica) flush() {
 			if retryAt := r.leaseholder.FlushPaced(); retryAt != 0 {
 				r.host.scheduleFlushAt(r, retryAt)
 			}
+		}
+		if r.leadership != nil && r.leadership.transferTarget != 0 && !r.hasReady() {
+			r.advanceTransfer()
 		}
 		if !r.hasReady() {
 			return
@@ -450,6 +468,8 @@ func (r *Replica) sendOutgoing() {
 		}
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.observeOwnVote(!message.Reject)
+	case raftpb.MsgTimeoutNow:
+		r.expectSuccessor(to, message.Term+1)
 	default:
 		message.MatchedIndex, message.WithheldIndex = r.getMatchedIndexFor(to), r.getWithheldIndexFor(to)
 	}

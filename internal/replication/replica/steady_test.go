@@ -235,7 +235,7 @@ func (r *steadyRun) interruptReplica(p *replicaPair) {
 		p.reference.ReportUnreachable(uint64(peer))
 	case choice == 7 && p.mayPropose() && peer != p.id && p.membership.hasVote(peer):
 		r.recordInput(p, "transfer peer=%d", peer.Node())
-		p.startTransfer(peer)
+		p.startRaftTransfer(peer)
 		p.reference.TransferLeader(uint64(peer))
 	case p.mayPropose() && p.leadership.proposedVoters == nil && slices.Contains(p.membership.Voters, p.id):
 		r.changeMembership(p, peer)

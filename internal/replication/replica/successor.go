@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// During the election of a lease transfer, the other replicas redirect requests to its target, which queues them until it
+// serves. So they travel while the election runs, and no router waits for a probe. A queued request is
+// handled as if the network had delayed it, and a redirect is only a hint, so the protocol is unaffected.
+
+const (
+	// successorTimeout ends both if the election takes longer. Routers then keep new commits from taking locks in other groups.
+	successorTimeout = probeInterval
+	// maxQueuedRequestCount counts a batch of Prepares as one request.
+	maxQueuedRequestCount = 4096
+)
+
+// successor is the target of a lease transfer, which campaigns in term.
+type successor struct {
+	id        kv.ReplicaID
+	term      uint64
+	expiresAt time.Duration
+}
+
+type queuedRequest struct {
+	envelope wire.Envelope
+	delivery tracing.Delivery
+}
+
+func (r *Replica) expectSuccessor(id kv.ReplicaID, term uint64) {
+	if r.successor.term < term {
+		r.successor = successor{id: id, term: term, expiresAt: r.context.Now + successorTimeout}
+	}
+}
+
+func (r *Replica) hasSuccessor() bool {
+	return r.term <= r.successor.term && r.context.Now < r.successor.expiresAt
+}
+
+// GetSuccessor implements leaseholder.Replica.
+func (r *Replica) GetSuccessor() kv.NodeID {
+	if r.hasSuccessor() && r.successor.id != r.id {
+		return r.successor.id.Node()
+	}
+	return 0
+}
+
+// isAboutToServe reports whether this replica is the target of a transfer whose election has not failed.
+func (r *Replica) isAboutToServe() bool {
+	return r.successor.id == r.id && r.hasSuccessor() && (r.role == raft.StateCandidate || r.role == raft.StateLeader) && !r.isDestroyed
+}
+
+// queueRequest reports whether it has kept a request that the replica cannot serve yet. A probe gets its response from announceLease.
+func (r *Replica) queueRequest(envelope *wire.Envelope) bool {
+	if !r.isAboutToServe() || envelope.Body.GetKind() == wire.KindLocate || len(r.queuedRequests) >= maxQueuedRequestCount {
+		return false
+	}
+	r.context.Metrics.Count(metrics.RequestAwaitedLease)
+	queued := queuedRequest{envelope: *envelope, delivery: r.context.Delivery}
+	queued.envelope.Body = wire.Retain(envelope.Body)
+	r.queuedRequests = append(r.queuedRequests, queued)
+	r.activate()
+	return true
+}
+
+// releaseQueuedRequests serves or redirects the queued requests, unless the election is still in progress.
+func (r *Replica) releaseQueuedRequests() {
+	if len(r.queuedRequests) == 0 || (r.isAboutToServe() && !r.isServing()) {
+		return
+	}
+	queued, currentDelivery := r.queuedRequests, r.context.Delivery
+	r.queuedRequests = nil
+	for index := range queued {
+		r.context.Delivery = queued[index].delivery
+		r.context.Delivery.HandledAt = r.context.GetBatchInstant()
+		if envelope := &queued[index].envelope; wire.IsFreshRead(envelope.Body) {
+			r.host.HandleFreshRead(envelope)
+		} else {
+			r.host.config.OnReadConfirmed(envelope)
+		}
+	}
+	r.context.Delivery = currentDelivery
+}
