@@ -43,7 +43,8 @@ type Node struct {
 	registry *replica.Registry
 	shardMerger
 
-	syncStartedAt              time.Duration
+	// syncStartedAt is zero while no sync is in progress.
+	syncStartedAt              atomic.Int64
 	diskCongestion             congestion.Controller
 	logDelayMeter              admission.LogDelayMeter
 	logDelay, lastSyncDuration atomic.Int64
@@ -103,8 +104,20 @@ func (n *Node) NewLogWriter() (*raftlog.AsyncWriter, error) { return n.log.NewAs
 // StartLogSync returns the write of the appended records, or nil if there are none. The
 // driver passes its result to FinishLogSync before the next call. An error must stop the node.
 func (n *Node) StartLogSync() (*raftlog.Write, error) {
-	n.syncStartedAt = n.environment.ReadMonotonic()
-	return n.log.StartSync()
+	startedAt := n.environment.ReadMonotonic()
+	write, err := n.log.StartSync()
+	if write != nil {
+		n.syncStartedAt.Store(int64(startedAt))
+	}
+	return write, err
+}
+
+// measureSyncAge returns for how long a sync has been in progress, or zero. Any goroutine may call it.
+func (n *Node) measureSyncAge(now time.Duration) time.Duration {
+	if startedAt := time.Duration(n.syncStartedAt.Load()); startedAt != 0 {
+		return max(now-startedAt, 0)
+	}
+	return 0
 }
 
 // FinishLogSync wakes the loops that wait for the log. An error must stop the node.
@@ -114,6 +127,7 @@ func (n *Node) FinishLogSync(writeErr error) error {
 		return err
 	}
 	now := n.environment.ReadMonotonic()
+	duration := now - time.Duration(n.syncStartedAt.Swap(0))
 	for _, l := range n.loops {
 		if l.appendedPosition.Load() > n.durablePosition.Load() {
 			l.syncedAt.Store(int64(now))
@@ -121,12 +135,11 @@ func (n *Node) FinishLogSync(writeErr error) error {
 	}
 	if previous := n.durablePosition.Swap(uint64(position)); previous != uint64(position) {
 		n.config.Metrics.Count(metrics.LogSynced)
-		duration := now - n.syncStartedAt
 		n.config.Metrics.Observe(metrics.StageLogSync, duration)
 		n.lastSyncDuration.Store(int64(duration))
 		n.diskCongestion.ObserveSync(duration)
 		if previous != 0 {
-			n.logDelayMeter.ObserveWrite(n.syncStartedAt+duration, duration, int(uint64(position)-previous))
+			n.logDelayMeter.ObserveWrite(now, duration, int(uint64(position)-previous))
 			n.logDelay.Store(int64(n.logDelayMeter.GetDelay()))
 		}
 	}

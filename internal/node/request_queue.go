@@ -212,6 +212,7 @@ func newExpiredError() *parakvv1.Error {
 func (s *shard) tickAdmission() {
 	controller := s.requests.controller
 	controller.ObserveDelay(s.node.id, s.runner.queueDelay)
+	controller.ObserveSyncAge(s.context.Now, s.node.measureSyncAge(s.context.Now))
 	controller.Tick(s.context.Now, s.context.Liveness.GetUnqueuedRoundTime(), func(submission *Submission) {
 		s.context.Metrics.Count(metrics.RequestShed)
 		s.dequeueRequest(submission, newExpiredError())

@@ -1,10 +1,12 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // A node that suspects a failure sends heartbeats, probes, pushes and copies of its requests, and aborts
@@ -16,8 +18,12 @@ const (
 	// Up to maxUncongestedLag, the fixed timeouts cover the waits of a request.
 	maxUncongestedLag = 5 * time.Millisecond
 	// queuesPerRequest is about the number of loops and logs that a request and its response wait for.
-	queuesPerRequest   = 12
-	maxCongestionDelay = time.Second
+	queuesPerRequest = 12
+	// A single wait of up to maxUncongestedPeakLag is no stall. A request may meet stallsPerRequest longer
+	// ones: the sync in progress and its own.
+	maxUncongestedPeakLag = heartbeatInterval
+	stallsPerRequest      = 2
+	maxCongestionDelay    = time.Second
 	// The delay falls by 1/congestionDecayDivisor per lag sample, because the lag may have ended only while it is high.
 	congestionDecayDivisor = 32
 )
@@ -28,28 +34,37 @@ func (t *Tracker) GetCongestionDelay() time.Duration {
 	return time.Duration(t.lag.congestionDelay.Load())
 }
 
-// updateCongestionDelay takes the upper quartile of each zone, because only a third of the nodes may lead.
+// updateCongestionDelay takes the greater of two estimates. The typical lag shows lasting queues, by the upper quartile
+// of each zone, because only a third of the nodes may lead. It covers only waits that have ended, so it misses a stall.
+// The peak lag includes the waits in progress. It counts by the median, because single nodes often have a high one.
 func (t *Tracker) updateCongestionDelay() {
-	lagsByZone := map[string][]time.Duration{}
-	addLag := func(node *directory.Node, lag time.Duration) {
-		if node != nil && !t.IsSlow(node.ID) {
-			lagsByZone[node.Zone] = append(lagsByZone[node.Zone], lag)
+	own := &wire.LagReport{TypicalLag: t.lag.typicalLag.median, PeakLag: t.lag.peakLag}
+	reportsByZone := map[string][]*wire.LagReport{}
+	addReport := func(node *directory.Node, report *wire.LagReport) {
+		if node != nil && report != nil && !t.IsSlow(node.ID) {
+			reportsByZone[node.Zone] = append(reportsByZone[node.Zone], report)
 		}
 	}
-	addLag(t.directory.FindNode(t.config.NodeID), t.lag.typicalLag.median)
+	addReport(t.directory.FindNode(t.config.NodeID), own)
 	for p := range t.iteratePeers() {
-		if p.lag.report != nil {
-			addLag(t.directory.FindNode(p.id), p.lag.report.TypicalLag)
-		}
+		addReport(t.directory.FindNode(p.id), p.lag.report)
 	}
-	var highestLag, sharedLag time.Duration
-	for _, lags := range lagsByZone {
-		slices.Sort(lags)
-		lag := lags[len(lags)*3/4]
+	typicalLag := computeSharedLag(reportsByZone, func(report *wire.LagReport) time.Duration { return report.TypicalLag }, func(count int) int { return count * 3 / 4 })
+	peakLag := computeSharedLag(reportsByZone, func(report *wire.LagReport) time.Duration { return report.PeakLag }, func(count int) int { return (count - 1) / 2 })
+	decayedDelay := t.GetCongestionDelay() * (congestionDecayDivisor - 1) / congestionDecayDivisor
+	delay := max(queuesPerRequest*(typicalLag-maxUncongestedLag), stallsPerRequest*(peakLag-maxUncongestedPeakLag), decayedDelay)
+	t.lag.congestionDelay.Store(int64(min(delay, maxCongestionDelay).Truncate(time.Millisecond)))
+}
+
+// computeSharedLag returns the lag that two zones reach. A zone's lag is the one at selectIndex among its sorted lags.
+func computeSharedLag(reportsByZone map[string][]*wire.LagReport, getLag func(*wire.LagReport) time.Duration, selectIndex func(count int) int) (sharedLag time.Duration) {
+	var highestLag time.Duration
+	for _, reports := range reportsByZone {
+		slices.SortFunc(reports, func(left, right *wire.LagReport) int { return cmp.Compare(getLag(left), getLag(right)) })
+		lag := getLag(reports[selectIndex(len(reports))])
 		highestLag, sharedLag = max(highestLag, lag), max(sharedLag, min(highestLag, lag))
 	}
-	delay := max(queuesPerRequest*(sharedLag-maxUncongestedLag), t.GetCongestionDelay()*(congestionDecayDivisor-1)/congestionDecayDivisor)
-	t.lag.congestionDelay.Store(int64(min(delay, maxCongestionDelay).Truncate(time.Millisecond)))
+	return sharedLag
 }
 
 // observeOwnStall must run before the next heartbeat is scheduled. A node cannot tell whether its peers were silent

@@ -75,9 +75,10 @@ func (s *State) CodeLaterFields(c *codec.Codec) {
 	}
 }
 
-// raiseCeiling persists a higher ceiling before the durable one falls short of needed.
+// raiseCeiling persists a higher ceiling before the durable one falls short of needed. A lease lapses if that
+// sync takes longer than the lead, and on congested disks single syncs take many times as long as the typical one.
 func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
-	needed = needed.Add(t.GetSyncWait(t.config.NodeID))
+	needed = needed.Add(max(t.GetSyncWait(t.config.NodeID), t.GetCongestionDelay()))
 	if needed.Add(heartbeatInterval) <= t.requestedCeiling {
 		return
 	}

@@ -131,3 +131,87 @@ func TestBacklogOfACongestedClusterAddsNoCoordinators(t *testing.T) {
 		t.Errorf("coordinator_load_percent=%d with %+v, expected below 100", percent, n.GetAdmissionState())
 	}
 }
+
+// delaySyncs adds delay to every sync of every node.
+func (l *transferLoad) delaySyncs(delay time.Duration) {
+	for _, host := range l.Hosts {
+		host.FixedSyncDelay = delay
+	}
+}
+
+func (l *transferLoad) stallDisks(duration time.Duration) {
+	for _, host := range l.Hosts {
+		host.StallDisk()
+		l.Schedule(duration, host.ResumeDisk)
+	}
+}
+
+func TestOnsetOfSlowSyncsQueuesNoTransfer(t *testing.T) {
+	t.Parallel()
+	// A transfer waits for the sync in progress and for its own.
+	const syncTime, maxLatency, transfersPerGap = 200 * time.Millisecond, 450 * time.Millisecond, 4
+	l := startTransferLoad(t)
+	l.coordinators = l.coordinators[:1]
+	runBusyLoad := func(duration time.Duration) {
+		for range duration / transferGap {
+			for range transfersPerGap - 1 {
+				l.startTransfer()
+			}
+			l.runLoad(transferGap)
+		}
+	}
+	runBusyLoad(4 * timelineInterval)
+	faultAt := l.now
+	l.delaySyncs(syncTime)
+	runBusyLoad(4 * timelineInterval)
+	l.finishLoad(faultAt)
+	if latency := l.getLatency(faultAt, l.now, 95); latency > maxLatency {
+		t.Errorf("p95=%v with sync_time=%v, expected at most %v", latency, syncTime, maxLatency)
+	}
+}
+
+func TestStallOfAllDisksRepeatsNoRequestAndAddsNoCoordinators(t *testing.T) {
+	t.Parallel()
+	const stallTime = 1500 * time.Millisecond
+	l := startTransferLoad(t)
+	window, faultAt, host := l.metrics.StartWindow(), l.now, l.coordinators[0]
+	l.stallDisks(stallTime)
+	l.runLoad(3 * timelineInterval)
+	for range 3000 {
+		host.Submit(&parakvv1.Request{Body: &parakvv1.Request_CommitBatch{CommitBatch: &parakvv1.CommitBatchRequest{Operations: []*parakvv1.Operation{
+			{Type: parakvv1.OperationType_OPERATION_TYPE_PUT, Key: makeSpreadKey(l.random.Uint64())},
+		}}}})
+	}
+	l.runLoad(timelineInterval)
+	n := host.process.node
+	if state, percent := n.GetAdmissionState(), n.GetCoordinatorLoadPercent(); state.QueueLength == 0 || percent >= 100 {
+		t.Errorf("coordinator_load_percent=%d with %+v, expected below 100 despite a queue", percent, state)
+	}
+	l.runLoad(stallTime)
+	l.finishLoad(faultAt)
+	requireNoEvents(t, window, metrics.RequestResent, metrics.ElectionStarted, metrics.RecoveryStarted)
+}
+
+// A transfer whose request is redirected at a lapsed lease waits for the ceiling's sync, and then for its own.
+func TestLongSyncsAmongSlowOnesLapseNoLease(t *testing.T) {
+	t.Parallel()
+	const stallTime = 900 * time.Millisecond
+	l := startTransferLoad(t)
+	l.delaySyncs(80 * time.Millisecond)
+	l.runLoad(15 * timelineInterval)
+	redirectCount := 0
+	l.Network.Interceptor = func(frame *Frame) FrameAction {
+		_, envelopes := frame.Decode()
+		for _, envelope := range envelopes {
+			if envelope.Body.GetKind() == wire.KindRedirect {
+				redirectCount++
+			}
+		}
+		return FrameDeliver
+	}
+	l.stallDisks(stallTime)
+	l.runLoad(stallTime + 2*timelineInterval)
+	if redirectCount > 0 {
+		t.Errorf("redirect_count=%d in a stall of %v, expected 0", redirectCount, stallTime)
+	}
+}

@@ -21,6 +21,7 @@ const (
 type Controller[Request any] struct {
 	window   window
 	overload overloadDetector
+	syncWait syncWaitEstimator
 	queue    []queuedRequest[Request]
 	// nextExpiry is at most the least expiresAt in queue.
 	nextExpiry time.Duration
@@ -95,6 +96,7 @@ func getMaxWait(timeout time.Duration) time.Duration {
 // Enqueue returns false if the request must be rejected because of overload.
 func (c *Controller[Request]) Enqueue(now time.Duration, request Request, deadline time.Duration) bool {
 	expiresAt := now + getMaxWait(deadline-now)
+	c.syncWait.queuedTimeout = deadline - now
 	c.overload.longestTimeout = max(c.overload.longestTimeout, deadline-now)
 	if c.overload.isOverloaded(now) {
 		reserve := min(overloadStartReserve, c.overload.getLongestTimeout()*2/3)
@@ -138,9 +140,15 @@ func (c *Controller[Request]) ObserveDelay(node kv.NodeID, delay time.Duration) 
 	c.window.reports.addDelay(node, delay)
 }
 
+// ObserveSyncAge precedes Tick, and takes for how long this node's sync has been in progress, or zero.
+func (c *Controller[Request]) ObserveSyncAge(now, age time.Duration) {
+	c.syncWait.observeSyncAge(now, age)
+}
+
 // Tick adjusts the window, at most once per roundTime, and passes the expired requests to reject.
 func (c *Controller[Request]) Tick(now, roundTime time.Duration, reject func(Request)) {
 	c.window.adjustIfDue(now, roundTime, &c.overload)
+	c.window.updateSyncSize(now, c.overload.getRate(), c.syncWait.getWait())
 	c.overload.isSaturated = c.overload.isSaturated || c.window.isSaturated
 	if now >= c.nextExpiry {
 		c.nextExpiry = math.MaxInt64
@@ -164,7 +172,7 @@ type State struct {
 
 // GetState returns the current State.
 func (c *Controller[Request]) GetState() State {
-	return State{Window: c.window.size, ActiveCount: c.window.activeCount, QueueLength: len(c.queue)}
+	return State{Window: c.window.getLimit(), ActiveCount: c.window.activeCount, QueueLength: len(c.queue)}
 }
 
 // IsOverloaded reports whether the excess of the requests is rejected at once.

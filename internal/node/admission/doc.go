@@ -3,6 +3,7 @@
 //
 //   - delay.go measures standing queueing, which every node reports in its frames.
 //   - window.go sizes the number of started requests by those reports.
+//   - sync_wait.go keeps it open for the requests that only wait for slow disks.
 //   - controller.go queues the other requests, before they take any lock.
 //   - overload.go tells lasting overload, which shortens that queue, from a stall, which does not.
 //

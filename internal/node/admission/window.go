@@ -55,6 +55,8 @@ func (r *delayReports) getDelay() time.Duration {
 type window struct {
 	size, maxSize int
 	activeCount   int
+	// syncSize replaces size while it is greater (sync_wait.go).
+	syncSize int
 	// hasTimeoutsUntil is the end of the timeoutMemory.
 	hasTimeoutsUntil time.Duration
 
@@ -72,7 +74,17 @@ type window struct {
 	isSaturated   bool
 }
 
-func (w *window) hasFreeSlot() bool { return w.activeCount < w.size }
+func (w *window) getLimit() int { return max(w.size, w.syncSize) }
+
+func (w *window) hasFreeSlot() bool { return w.activeCount < w.getLimit() }
+
+// updateSyncSize makes room for the requests that wait for syncs, at rate requests/s, unless started ones time out.
+func (w *window) updateSyncSize(now time.Duration, rate float64, syncWait time.Duration) {
+	w.syncSize = 0
+	if now >= w.hasTimeoutsUntil {
+		w.syncSize = min(int(rate*syncWait.Seconds()), w.maxSize)
+	}
+}
 
 func (w *window) countStart() {
 	w.activeCount++
