@@ -5,7 +5,8 @@
 #   limit=MIB    the disk takes MIB MiB/s from all nodes together
 #   pause=MS     a random tenth of the nodes pauses for MS/10 to MS milliseconds, about twice per second
 #
-# The fault lasts for FAULT_SECONDS, and the measured time for 4 s longer. The figures are:
+# The fault lasts for FAULT_SECONDS, and the measured time for 4 s longer. The accounts must be created within START_DELAY_SECONDS.
+# The figures are:
 #
 #   p99, syncs, ratio   the transfers' p99, the slowest 1%'s mean time in syncs, both in ms, and their quotient
 #   lease_moves         the leaders that were elected, with or without a planned transfer
@@ -16,7 +17,8 @@
 set -euo pipefail
 
 if [[ $# -lt 2 || ! $2 =~ ^(stall|limit|pause)=([1-9][0-9]*)$ ]]; then
-  echo "usage: [NODE_COUNT=60] [RATE=50000] [FAULT_SECONDS=12] [BASE_PORT=23700] $0 BINARY stall=MS|limit=MIB|pause=MS [FLAGS OF cluster start...]" >&2
+  echo "usage: [NODE_COUNT=60] [RATE=50000] [FAULT_SECONDS=12] [START_DELAY_SECONDS=8] [BASE_PORT=23700]" \
+    "$0 BINARY stall=MS|limit=MIB|pause=MS [FLAGS OF cluster start...]" >&2
   exit 1
 fi
 binary=$1 fault=${BASH_REMATCH[1]} amount=${BASH_REMATCH[2]} fault_seconds=${FAULT_SECONDS:-12}
@@ -79,9 +81,15 @@ pause)
   done
   ;;
 esac
-wait "$bench_pid"
+exit_code=0
+wait "$bench_pid" || exit_code=$?
+report=$(tail -n 1 "$directory/report")
+if ! jq --exit-status .timeline <<<"$report" &>/dev/null; then
+  echo "no report: exit_code=$exit_code output=$report" >&2
+  exit 1
+fi
 
-tail -n 1 "$directory/report" | jq --raw-output '
+jq --raw-output '
   def format_fields: to_entries | map("\(.key)=\(.value | if . == null then "-" elif . >= 100 then round else . * 100 | round / 100 end)") | join(" ");
   ([.latency_stages[] | select(.stage | endswith("_sync")) | .slowest_percent_ms] | add // 0) as $syncs
   | ({
@@ -91,4 +99,5 @@ tail -n 1 "$directory/report" | jq --raw-output '
   } | format_fields),
   ([.latency_stages[] | select(.slowest_percent_ms >= 1) | {key: .stage, value: (.slowest_percent_ms | round)}] | sort_by(-.value) | from_entries | format_fields),
   ([.timeline[].transfer_p99_ms | round] | join(" ")),
-  (.event_counts | with_entries(select(.value > 0 and (.key | test("elect|slow|promise|silence|suspect|recovery_started|resent|shed|push")))) | format_fields)'
+  (.event_counts | with_entries(select(.value > 0 and (.key | test("elect|slow|promise|silence|suspect|recovery_started|resent|shed|push")))) | format_fields)' <<<"$report"
+exit "$exit_code"
