@@ -69,6 +69,7 @@ func (c *controlLoop) sampleLagIfDue() {
 	lag, isPending := sampler.logProbe.measureLag(now), sampler.logProbe.isPending()
 	if sampler.dueAt != 0 {
 		lag = max(lag, now-sampler.dueAt)
+		c.sampleWakeDelay(now - sampler.dueAt)
 	}
 	sampler.dueAt = now + meanLagSampleInterval/2 + time.Duration(c.context.Random.Int64N(int64(meanLagSampleInterval)))
 	for index, s := range c.node.shards {
@@ -119,6 +120,17 @@ func (c *controlLoop) sampleSyncDuration() {
 		c.context.Logger.Warn("the node's log syncs take far longer than its peers'; moving its leases to them", "sync_duration", duration)
 	default:
 		c.context.Logger.Info("the node's log syncs are no longer slow")
+	}
+}
+
+func (c *controlLoop) sampleWakeDelay(delay time.Duration) {
+	switch hasChanged, jitter := c.node.liveness.ObserveWakeDelay(c.context.Now, delay, c.node.getBusyLag()); {
+	case !hasChanged:
+	case c.node.liveness.HasJitter():
+		c.context.Metrics.Count(metrics.JitterDetected)
+		c.context.Logger.Warn("the node pauses or loses packets far more than its peers; moving its leases and clients to them", "jitter", jitter)
+	default:
+		c.context.Logger.Info("the node's jitter is no longer above its peers'")
 	}
 }
 

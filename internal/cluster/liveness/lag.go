@@ -28,14 +28,15 @@ const (
 
 // peerLag is the latest LagReport of a peer. Only the atomic fields are safe for any goroutine.
 type peerLag struct {
-	isSlow, hasSlowDisk atomic.Bool
-	isShuttingDown      atomic.Bool
-	report              *wire.LagReport
-	reportedAt          time.Duration
-	roundTrips          movingMinimum
-	leastRoundTrip      atomic.Int64
-	typicalSync         atomic.Int64
-	isNeighbor          bool
+	isSlow, isDegraded atomic.Bool
+	isShuttingDown     atomic.Bool
+	report             *wire.LagReport
+	reportedAt         time.Duration
+	roundTrips         movingMinimum
+	leastRoundTrip     atomic.Int64
+	typicalSync        atomic.Int64
+	isNeighbor         bool
+	jitter             peerJitter
 }
 
 // zoneLink is the connection to another zone. Its Duration is the lowest round-trip
@@ -52,6 +53,8 @@ type zoneLink struct {
 type ownLag struct {
 	slownessDetector
 	disk                         slownessDetector
+	jitter                       jitterDetector
+	hasJitter                    atomic.Bool
 	typicalSync                  movingMedian
 	typicalLag, typicalRoundTrip movingMedian
 	leastRoundTrip               movingMinimum
@@ -77,6 +80,7 @@ func (t *Tracker) isExpiringLeases(now time.Duration) bool {
 
 // observeHeartbeatDelay takes how late the heartbeats are. A pause that the peers share delays no renewal.
 func (t *Tracker) observeHeartbeatDelay(now, delay time.Duration) {
+	t.lag.jitter.wakeDelays.observeSample(delay)
 	if delay > minSevereLag && t.lag.isSevere && t.canFollowersElect() {
 		t.lag.renewalDelayedUntil = now + renewalDelay
 	}
@@ -111,8 +115,9 @@ func (t *Tracker) canFollowersElect() bool {
 func (t *Tracker) SendLagReport(to kv.NodeID) {
 	report := &wire.LagReport{
 		PeakLag: t.lag.peakLag, TypicalLag: t.lag.typicalLag.median, IsSlow: t.lag.isSlow,
-		TypicalSyncDuration: t.lag.typicalSync.median, HasSlowDisk: t.lag.disk.isSlow,
+		TypicalSyncDuration: t.lag.typicalSync.median, IsDegraded: t.isDegraded(),
 		IsShuttingDown: t.GetSlowness(t.config.NodeID) == SlownessShutdown,
+		RoundTrips:     []wire.ZoneRoundTrip{{Zone: t.directory.FindNode(t.config.NodeID).Zone, Duration: t.lag.jitter.upperQuartile}},
 	}
 	if t.isInOwnZone(t.directory.FindNode(to)) {
 		for _, link := range t.lag.links {
@@ -124,16 +129,19 @@ func (t *Tracker) SendLagReport(to kv.NodeID) {
 
 // HandleLagReport records a peer's state.
 func (t *Tracker) HandleLagReport(from kv.NodeID, report *wire.LagReport, now time.Duration) {
-	lag := &t.getOrCreatePeer(from).lag
-	lag.report, lag.reportedAt, lag.isNeighbor = report, now, t.isInOwnZone(t.directory.FindNode(from))
+	lag, sender := &t.getOrCreatePeer(from).lag, t.directory.FindNode(from)
+	lag.report, lag.reportedAt, lag.isNeighbor = report, now, t.isInOwnZone(sender)
+	if sender != nil {
+		lag.jitter.reported = getReportedJitter(report, sender.Zone)
+	}
 	lag.typicalSync.Store(int64(report.TypicalSyncDuration))
 	t.setPeerSlowness(lag, report)
 }
 
 func (t *Tracker) setPeerSlowness(lag *peerLag, report *wire.LagReport) {
-	wasSlow, hadSlowDisk := lag.isSlow.Swap(report.IsSlow), lag.hasSlowDisk.Swap(report.HasSlowDisk)
+	wasSlow, wasDegraded := lag.isSlow.Swap(report.IsSlow), lag.isDegraded.Swap(report.IsDegraded)
 	wasShuttingDown := lag.isShuttingDown.Swap(report.IsShuttingDown)
-	if wasSlow != report.IsSlow || hadSlowDisk != report.HasSlowDisk || wasShuttingDown != report.IsShuttingDown {
+	if wasSlow != report.IsSlow || wasDegraded != report.IsDegraded || wasShuttingDown != report.IsShuttingDown {
 		t.config.OnChange()
 	}
 }
@@ -154,6 +162,7 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	p := t.getOrCreatePeer(from)
 	p.lag.leastRoundTrip.Store(int64(p.lag.roundTrips.addSample(now, roundTrip)))
 	t.observeReplyDelay(p, roundTrip, now)
+	p.lag.jitter.observeRoundTrip(roundTrip)
 	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
 	if index < 0 {
 		index = len(t.lag.links)

@@ -26,9 +26,9 @@ type Slowness uint8
 // The values of Slowness.
 const (
 	SlownessNone Slowness = iota
-	// SlownessDisk is a node that gives up only its leases.
-	SlownessDisk
-	// SlownessFullDisk also gives them up to a node with a slow disk, because a leader must append.
+	// SlownessDegraded is a node with a slow disk or with jitter. It gives up its leases, but its transactions continue.
+	SlownessDegraded
+	// SlownessFullDisk also gives them up to a degraded node, because a leader must append.
 	SlownessFullDisk
 	// SlownessCriticalDisk also gives them up to a node with a full disk, which still accepts deletes.
 	SlownessCriticalDisk
@@ -53,8 +53,8 @@ func (t *Tracker) GetSlowness(node kv.NodeID) Slowness {
 		return SlownessCriticalDisk
 	case t.GetStoragePressure(node).IsDiskFull():
 		return SlownessFullDisk
-	case lag.hasSlowDisk.Load():
-		return SlownessDisk
+	case lag.isDegraded.Load():
+		return SlownessDegraded
 	default:
 		return SlownessNone
 	}
@@ -69,8 +69,14 @@ func (t *Tracker) ObserveSync(now, duration, busyLag time.Duration) (hasChanged,
 	peers := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.TypicalSyncDuration }, own)
 	hasChanged = t.lag.disk.observeSample(now, own, syncMargin+t.config.ToleratedStall+busyLag+lagFactor*peers)
 	if hasChanged {
-		t.getOrCreatePeer(t.config.NodeID).lag.hasSlowDisk.Store(t.lag.disk.isSlow)
-		t.config.OnChange()
+		t.publishDegradation()
 	}
 	return hasChanged, t.lag.disk.isSlow
+}
+
+func (t *Tracker) isDegraded() bool { return t.lag.disk.isSlow || t.lag.jitter.isSlow }
+
+func (t *Tracker) publishDegradation() {
+	t.getOrCreatePeer(t.config.NodeID).lag.isDegraded.Store(t.isDegraded())
+	t.config.OnChange()
 }

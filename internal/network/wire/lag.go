@@ -18,11 +18,12 @@ type LagReport struct {
 	IsSlow bool
 	// TypicalSyncDuration is the median of its recent log syncs.
 	TypicalSyncDuration time.Duration
-	// HasSlowDisk is set while that is far above its peers'.
-	HasSlowDisk bool
+	// IsDegraded is set while that, or its jitter, is far above its peers'.
+	IsDegraded bool
 	// IsShuttingDown is set from when the sender was asked to exit.
 	IsShuttingDown bool
-	// RoundTrips is set only in a report to a node of the sender's zone.
+	// RoundTrips has the other zones only in a report to a node of the sender's zone. The entry for the sender's
+	// own zone is its jitter. Releases up to v0.1.2 neither send nor look up that entry.
 	RoundTrips []ZoneRoundTrip
 }
 
@@ -39,7 +40,7 @@ func (m *LagReport) Code(c *codec.Codec) {
 	codec.Int(c, &m.TypicalLag)
 	c.Bool(&m.IsSlow)
 	codec.Int(c, &m.TypicalSyncDuration)
-	c.Bool(&m.HasSlowDisk)
+	c.Bool(&m.IsDegraded)
 	c.Bool(&m.IsShuttingDown)
 	codec.Slice(c, &m.RoundTrips, func(roundTrip *ZoneRoundTrip, c *codec.Codec) {
 		c.String(&roundTrip.Zone)

@@ -74,7 +74,7 @@ func TestNodeWithPacketLossGivesUpItsLeases(t *testing.T) {
 				}
 				return 0
 			})
-		testcheck.ExpectFailure(t, "A node with packet loss keeps its leases", s.checkLoadAfterReaction(s.coordinator, maxLatency))
+		s.requireSuccess(s.checkLoadAfterReaction(s.coordinator, maxLatency))
 	})
 }
 

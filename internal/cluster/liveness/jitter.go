@@ -1,0 +1,206 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
+)
+
+// A transfer needs a third of all leaders, so one that is paused for a few milliseconds at a time, or that loses packets,
+// sets the cluster's tail latency without being slow. Such a node is found by its jitter:
+//
+//  1. The inputs are how late the control loop wakes, and how much the heartbeats' round trips vary. Neither includes
+//     the work of transactions, so leaders, coordinators and idle followers are comparable.
+//  2. The node keeps the greatest input of each recent period. Its jitter is their median, which no single pause changes.
+//  3. It reports a higher quantile to its peers, so a delay that they share reaches their reports before its own median.
+//  4. While its jitter is far above the reports of its groups' better replicas, it is degraded, and gives up its leases and clients.
+//
+// See journal/replication/jitter.md.
+
+const (
+	// The control loop has two inputs per heartbeat interval, and a link one.
+	wakePeriod = 6 * heartbeatInterval
+	linkPeriod = 8 * heartbeatInterval
+	// minJitterMargin is raised to the round trip to the nearest replica, which a client may have to pay for leaving.
+	minJitterMargin = 2 * time.Millisecond
+	// waitsPerRoundTrip converts the delay of a heartbeat to that of one loop: both nodes send and receive.
+	waitsPerRoundTrip = 4
+	// A degraded node has less work, so it recovers only below recoveryPercent of the limit.
+	recoveryPercent = 75
+	// reliefTime is how soon a jitter that the node's own work causes ends after that work has moved.
+	reliefTime = medianWindowLength * linkPeriod * 3 / 2
+	// loadJitterLifetime is how long the node then tolerates that jitter.
+	loadJitterLifetime = 10 * time.Minute
+)
+
+// periodMaxima has the greatest sample of each of the latest periods.
+type periodMaxima struct {
+	movingMedian
+	current time.Duration
+}
+
+func (m *periodMaxima) observeSample(sample time.Duration) { m.current = max(m.current, sample) }
+
+func (m *periodMaxima) endPeriod() {
+	if m.samples == nil {
+		m.samples = make([]time.Duration, medianWindowLength) // The first period must not be the median.
+	}
+	m.addSample(m.current)
+	m.current = 0
+}
+
+func (m *periodMaxima) computeUpperQuartile() time.Duration {
+	if m.samples == nil {
+		return 0
+	}
+	return slices.Sorted(slices.Values(m.samples))[medianWindowLength*3/4]
+}
+
+// peerJitter belongs to the control loop.
+type peerJitter struct {
+	// delays has the heartbeats' round trips beyond what distance explains, once their period has ended.
+	delays periodMaxima
+	// leastRoundTrip is that of the current period, or zero.
+	leastRoundTrip time.Duration
+	// reported is from the peer's latest report, and reportedAtMove from when this node last became degraded.
+	reported, reportedAtMove time.Duration
+}
+
+func (j *peerJitter) observeRoundTrip(roundTrip time.Duration) {
+	j.delays.observeSample(roundTrip)
+	j.leastRoundTrip = min(cmp.Or(j.leastRoundTrip, roundTrip), roundTrip)
+}
+
+// jitterDetector belongs to the control loop.
+type jitterDetector struct {
+	slownessDetector
+	wakeDelays                       periodMaxima
+	wakePeriodEndAt, linkPeriodEndAt time.Duration
+	// linkMedian and linkUpperQuartile are those of the best link.
+	linkMedian, linkUpperQuartile time.Duration
+	// median is the node's jitter, and upperQuartile what it reports.
+	median, upperQuartile time.Duration
+	// loadJitter is the part of the jitter that the latest move has shown to belong to the work. It applies until loadJitterExpiry.
+	loadJitter, loadJitterExpiry time.Duration
+}
+
+// HasJitter reports whether this node's jitter makes it degraded. Any goroutine may call it.
+func (t *Tracker) HasJitter() bool { return t.lag.hasJitter.Load() }
+
+// ObserveWakeDelay takes how late the control loop is for a lag sample, and reports whether HasJitter has changed.
+// busyLag is as in ObserveLag.
+func (t *Tracker) ObserveWakeDelay(now, delay, busyLag time.Duration) (hasChanged bool, jitter time.Duration) {
+	d := &t.lag.jitter
+	d.wakeDelays.observeSample(delay)
+	t.observeMissingReplies(now)
+	if now >= d.linkPeriodEndAt {
+		d.linkPeriodEndAt = now + linkPeriod
+		t.endLinkPeriod()
+	}
+	if now >= d.wakePeriodEndAt {
+		d.wakePeriodEndAt = now + wakePeriod
+		d.wakeDelays.endPeriod()
+	}
+	d.median, d.upperQuartile = max(d.wakeDelays.median, d.linkMedian), max(d.wakeDelays.computeUpperQuartile(), d.linkUpperQuartile)
+	limit := t.computeJitterLimit(now)
+	if d.isSlow {
+		t.measureLoadJitter(now, d.median > limit)
+	}
+	// The median already spans many samples, so a high one must not shorten the wait for the peers' reports.
+	if hasChanged = d.observeSample(now, min(d.median, limit+1), limit); !hasChanged {
+		return false, d.median
+	}
+	if d.isSlow {
+		d.loadJitter, d.loadJitterExpiry = min(d.median, busyLag), now+loadJitterLifetime
+		for p := range t.iteratePeers() {
+			p.lag.jitter.reportedAtMove = p.lag.jitter.reported
+		}
+	}
+	t.lag.hasJitter.Store(d.isSlow)
+	t.publishDegradation()
+	return true, d.median
+}
+
+// observeMissingReplies leaves out a suspected peer, whose silence is a failure or a partition.
+func (t *Tracker) observeMissingReplies(now time.Duration) {
+	for p := range t.iteratePeers() {
+		if p.awaitingResponseSince != 0 && !p.suspected.Load() {
+			p.lag.jitter.delays.observeSample(now - p.awaitingResponseSince)
+		}
+	}
+}
+
+// endLinkPeriod takes the best link, because the fault of any other may be at its far end.
+func (t *Tracker) endLinkPeriod() {
+	d := &t.lag.jitter
+	var medians, upperQuartiles []time.Duration
+	for p := range t.iteratePeers() {
+		link := &p.lag.jitter
+		if p.replicaCount.Load() == 0 {
+			link.delays, link.leastRoundTrip = periodMaxima{}, 0
+			continue
+		}
+		// A longer path also varies more.
+		distance := cmp.Or(link.leastRoundTrip, t.GetLeastRoundTrip(p.id))
+		link.delays.current, link.leastRoundTrip = max(link.delays.current-2*distance, 0)/waitsPerRoundTrip, 0
+		link.delays.endPeriod()
+		medians, upperQuartiles = append(medians, link.delays.median), append(upperQuartiles, link.delays.computeUpperQuartile())
+	}
+	d.linkMedian, d.linkUpperQuartile = 0, 0
+	if len(medians) > 0 {
+		d.linkMedian, d.linkUpperQuartile = slices.Min(medians), slices.Min(upperQuartiles)
+	}
+}
+
+// computeJitterLimit compares with the better half of the replicas that could take a lease. Without one, no jitter is excessive.
+func (t *Tracker) computeJitterLimit(now time.Duration) time.Duration {
+	d := &t.lag.jitter
+	var reports, roundTrips []time.Duration
+	for p := range t.iteratePeers() {
+		if p.replicaCount.Load() > 0 && p.lag.report != nil && !p.lag.isNeighbor && !p.suspected.Load() && t.GetSlowness(p.id) == SlownessNone {
+			reports, roundTrips = append(reports, p.lag.jitter.reported), append(roundTrips, t.GetLeastRoundTrip(p.id))
+		}
+	}
+	if len(reports) == 0 {
+		return d.median
+	}
+	slices.Sort(reports)
+	reference := reports[(len(reports)-1)/2]
+	if !d.isSlow && now < d.loadJitterExpiry {
+		reference = max(reference, d.loadJitter)
+	}
+	limit := max(minJitterMargin, slices.Min(roundTrips)) + t.config.ToleratedStall + lagFactor*reference
+	if d.isSlow {
+		return limit * recoveryPercent / 100
+	}
+	return limit
+}
+
+// measureLoadJitter keeps a move that only carries the jitter along from repeating. If the jitter ends with the node's
+// work, the node later tolerates as much as its queues explained, or as a replica gained. One that outlasts the work is a fault.
+func (t *Tracker) measureLoadJitter(now time.Duration, isExcessive bool) {
+	d := &t.lag.jitter
+	if now-d.changedAt > reliefTime {
+		if isExcessive {
+			d.loadJitter = 0
+		}
+		return
+	}
+	for p := range t.iteratePeers() {
+		if p.replicaCount.Load() > 0 {
+			d.loadJitter = max(d.loadJitter, p.lag.jitter.reported-p.lag.jitter.reportedAtMove)
+		}
+	}
+}
+
+// getReportedJitter falls back to the peak lag, which is higher, for a release that reports no jitter.
+func getReportedJitter(report *wire.LagReport, senderZone string) time.Duration {
+	for _, roundTrip := range report.RoundTrips {
+		if roundTrip.Zone == senderZone {
+			return roundTrip.Duration
+		}
+	}
+	return report.PeakLag
+}
