@@ -18,8 +18,8 @@ import (
 // have keys that a key list omits. With other prefixes, it copies them again after a rollback.
 const copyProgressPrefix, checkProgressPrefix = "copy-streams/", "copy-check/"
 
-// A flush saves the progress. Each adds a sorted run, so the interval doubles within these bounds. A node that
-// restarts often therefore saves often.
+// A flush saves the progress. Each adds a sorted run, so the interval grows by half within these bounds. A crash then
+// loses at most a third of the time, and a node that restarts often saves often.
 const minProgressSaveInterval, maxProgressSaveInterval = 250 * time.Millisecond, 8 * time.Second
 
 // progressSaver spaces the flushes that the copies of one event loop request.
@@ -114,7 +114,7 @@ func (r *Replica) deleteProgress(progress *copyprogress.Progress) {
 
 func (h *Host) saveCopyProgressIfDue() {
 	if s := &h.snapshots.saver; s.hasUnsavedProgress && h.context.Now >= s.nextSaveAt {
-		s.interval = min(max(2*s.interval, minProgressSaveInterval), maxProgressSaveInterval)
+		s.interval = min(max(s.interval*3/2, minProgressSaveInterval), maxProgressSaveInterval)
 		s.hasUnsavedProgress, s.nextSaveAt = false, h.context.Now+s.interval
 		h.requestStoreFlush()
 	}
