@@ -51,6 +51,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [What a returning zone costs](replication/returning-zone.md)
 - [SIGTERM transfers leases first](replication/shutdown-transfers-leases.md)
 - [Slow nodes](replication/slow-nodes.md)
+- [Leaving a node with jitter](replication/jitter.md)
 - [An unknown identity matched itself](replication/unknown-file-identity.md)
 
 ## Storage

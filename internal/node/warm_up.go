@@ -27,7 +27,9 @@ type warmUp struct {
 }
 
 // IsSlowForClients reports whether clients should prefer other nodes.
-func (n *Node) IsSlowForClients() bool { return n.IsSlow() || n.liveness.HasJitter() || n.isWarmingUp() }
+func (n *Node) IsSlowForClients() bool {
+	return n.IsSlow() || n.liveness.HasJitter() || n.isWarmingUp()
+}
 
 func (n *Node) isWarmingUp() bool { return n.control.warmUp.isActive.Load() }
 

@@ -67,7 +67,7 @@ func (t *Tracker) ObserveSync(now, duration, busyLag time.Duration) (hasChanged,
 	own := t.lag.typicalSync.median
 	t.getOrCreatePeer(t.config.NodeID).lag.typicalSync.Store(int64(own))
 	peers := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.TypicalSyncDuration }, own)
-	hasChanged = t.lag.disk.observeSample(now, own, syncMargin+t.config.ToleratedStall+busyLag+lagFactor*peers)
+	hasChanged = t.lag.disk.observeSample(now, own, syncMargin+t.config.ToleratedStall+max(busyLag+lagFactor*peers, t.GetCongestionDelay()))
 	if hasChanged {
 		t.publishDegradation()
 	}
