@@ -99,11 +99,13 @@ func (f *verifyFlags) printReport(output io.Writer, report *parakvv1.Verificatio
 		fmt.Fprintf(table, "Not compared:\t%s\n", quoteIfUnprintable(obstacle))
 	}
 	printRows(table, "GROUP\tUNRESOLVED DIFFERENCE\tTIMESTAMP\tKEY", report.Differences, func(row *parakvv1.RowDifference) string {
-		description := "only on node "
+		description, key := "only on node ", quoteIfUnprintable(f.encoding.encodeBytes(row.Key))
 		if row.HasConflictingValues {
 			description = "values differ on node "
+		} else if len(row.NodeIds) == 0 {
+			return fmt.Sprintf("%d\tdiffered on a former replica\t%d\t%s", row.GroupId, row.Timestamp, key)
 		}
-		return fmt.Sprintf("%d\t%s\t%d\t%s", row.GroupId, description+clusterstatus.FormatNodeIDs(row.NodeIds), row.Timestamp, quoteIfUnprintable(f.encoding.encodeBytes(row.Key)))
+		return fmt.Sprintf("%d\t%s\t%d\t%s", row.GroupId, description+clusterstatus.FormatNodeIDs(row.NodeIds), row.Timestamp, key)
 	})
 	if omittedCount := report.UnresolvedRowCount - uint64(len(report.Differences)); omittedCount > 0 {
 		fmt.Fprintf(table, "and %d more\n", omittedCount)

@@ -125,6 +125,7 @@ The [design decisions](../README.md) have their own index.
 - [Two slow syncs postponed the election](replication/two-slow-syncs-postpone-the-election.md)
 - [A wrong copy became a leaseholder](replication/wrong-copy-becomes-a-leaseholder.md)
 - [Key lists could delete the last copy of a row](replication/key-lists-delete-the-last-copy-of-a-row.md)
+- [A row on which the replicas were known to differ was served](replication/unresolved-row-is-served.md)
 - [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)
 
 ## Restarts, copies and lost nodes

@@ -13,6 +13,9 @@ const (
 // HistoryTimes excludes v0.1.1, which ignores the time of an abandonment and the ages of restored rows. It changes no format.
 const HistoryTimes Gate = 2
 
+// DisputedRows lets verification record the rows that differ between replicas, and leaseholders refuse the requests for them.
+const DisputedRows Gate = 2
+
 // Rehearsal is the gate of a version that no release supports. Tests upgrade to it, so that
 // the procedure is exercised before a release depends on it.
 const Rehearsal = Gate(Latest + 1)

@@ -80,6 +80,7 @@ const (
 	KindChangesResult
 	KindDeleteRowsResult
 	KindTermReport
+	KindRowDisputed
 )
 
 // Messages to a coordinator or to the control loop.

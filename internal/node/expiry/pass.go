@@ -93,6 +93,8 @@ func (p *pass) startCall(c *cursor) {
 		switch response := response.(type) {
 		case *wire.DeleteRowsResult:
 			p.handleResult(c, len(spans), response, p.deleter.loop.Now-startedAt)
+		case *wire.RowDisputed:
+			p.delayCursor(c, response.DescribeCause(c.group))
 		case *router.Moved:
 			p.removeCursor(c)
 			for _, successor := range p.addSpans(kv.MergeSpans(slices.Concat(c.skippedSpans, c.spans))) {

@@ -54,7 +54,7 @@ func (v *Verifier) CheckCopy(check replica.CopyCheck, done func(replica.CopyChec
 	}
 	s.callReplicas(func(int) request { return request{generation: capabilityProbe} }, func() {
 		s.isLegacy = !s.responses[referenceIndex].isExtended
-		s.compareNextPage()
+		s.inheritDisputes(s.compareNextPage)
 	})
 }
 
@@ -193,14 +193,14 @@ func (s *copyStep) compareRows() {
 		if s.IsLastResort && !referenceState.HasRowGaps {
 			listings[copyIndex].deletionHorizon = min(ownState.Horizons.Deletion, s.Since)
 		}
-		plan := planRepair(window, end, listings, Resolution{})
+		plan := planRepair(window, end, listings, Resolution{}, agreedVersion{})
 		complete := min(ownState.Complete, referenceState.Complete)
 		isEqual := plan.countAdditions()+len(plan.unresolved) == 0
 		switch {
 		case !isEqual && window.Floors.History >= complete:
 			s.endStep(replica.CopyCheckRefused) // One replica may have collected a deletion that the other has yet to apply.
 		case len(plan.unresolved) > 0 || countRowsBelow(plan.additions[referenceIndex], complete) > 0:
-			s.reportDifference()
+			s.reportDifference(plan, complete)
 		case len(plan.additions[copyIndex]) > 0:
 			s.addRows(plan, complete)
 		default:
@@ -238,13 +238,18 @@ func (s *copyStep) addRows(plan *repairPlan, complete hlc.Timestamp) {
 }
 
 // reportDifference leaves the decision to another reference, or to a pass, which then includes the copy.
-func (s *copyStep) reportDifference() {
+func (s *copyStep) reportDifference(plan *repairPlan, complete hlc.Timestamp) {
 	loop := s.verifier.loop
 	loop.Metrics.Count(metrics.DigestDiffered)
 	if !s.HasDifference {
 		loop.Logger.Error("a copy differs from another replica, and serves only once it equals one; see 'parakv verify'", "group", s.Group, "reference", s.Reference.Node())
 	}
 	members, verdict := makeVoterSet(s.Members), &replica.Verdict{ObservedAt: loop.Clock.Now(), HasDifference: true}
-	s.verifier.callNodes(members.listNodes(), func(int) request { return request{group: s.Group, verdict: verdict} }, func([]*response) {})
+	if countRowsBelow(plan.additions[referenceIndex], complete) > 0 {
+		verdict.IncompleteReplicas = []kv.ReplicaID{s.Reference}
+	}
+	s.verifier.callNodes(members.listNodes(), func(index int) request {
+		return request{group: s.Group, verdict: verdict, disputes: s.makeDisputeAddition(plan, complete, s.Members[index] == s.Reference)}
+	}, func([]*response) {})
 	s.endStep(replica.CopyCheckDiffered)
 }

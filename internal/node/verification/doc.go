@@ -27,6 +27,15 @@
 //
 // Two copies that differ from each other need the operator even if the third voter is lost. Only then does a pass leave out a voter.
 //
+// # Disputes
+//
+// A leaseholder refuses a request that depends on one of its replica's disputes (disputes.go).
+//
+//   - V9. An unresolved row is a dispute of every replica, and a row that a replica lacks is one of that replica until
+//     its repair. A pass ends them page by page. If it lacks one of the replicas that differed, it ends only
+//     those that it repairs or the operator decides.
+//   - V10. A copy takes the disputes of its reference before it compares any row.
+//
 // # Routes
 //
 // A route check (routes.go) compares the directory with the spans that each leaseholder owns, and

@@ -10,6 +10,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
 
 // capabilityProbe is the generation of a request that asks for response.isExtended. v0.1.1 ignores the
@@ -31,6 +33,8 @@ type request struct {
 
 	// copyCheck accompanies the page or the repair of a copyStep. Only a node whose response had isExtended may get it.
 	copyCheck *copyCheckRequest
+	// disputes is an operation, or accompanies a verdict. It needs clusterversion.DisputedRows.
+	disputes *disputeRequest
 }
 
 func (r *request) Code(c *codec.Codec) {
@@ -41,13 +45,33 @@ func (r *request) Code(c *codec.Codec) {
 	c.Bool(&r.needsFlush)
 	codec.Optional(c, &r.verdict, (*replica.Verdict).Code)
 	codec.Optional(c, &r.routes, (*routeRequest).Code)
-	if c.HasSuffix(r.copyCheck != nil) {
+	if c.HasSuffix(r.copyCheck != nil || r.disputes != nil) {
 		codec.Optional(c, &r.copyCheck, (*copyCheckRequest).Code)
 		if r.page != nil {
 			codec.Uint(c, &r.page.Since)
 			c.Bool(&r.page.SelectsOutcomesByCommit)
 		}
 	}
+	if c.HasSuffix(r.disputes != nil) {
+		codec.Optional(c, &r.disputes, (*disputeRequest).Code)
+	}
+}
+
+type disputeRequest struct {
+	update dispute.Update
+	// comparedIncarnation is the run that has stored the repairs of update. Any other ends no dispute.
+	comparedIncarnation uint32
+	// needsFlush starts a flush after a change.
+	needsFlush bool
+	// listedKeys, if set, selects response.disputes.
+	listedKeys *rowcodec.Bounds
+}
+
+func (r *disputeRequest) Code(c *codec.Codec) {
+	r.update.Code(c)
+	codec.Uint(c, &r.comparedIncarnation)
+	c.Bool(&r.needsFlush)
+	codec.Optional(c, &r.listedKeys, (*rowcodec.Bounds).Code)
 }
 
 type copyCheckRequest struct {
@@ -89,6 +113,9 @@ type response struct {
 	// isExtended adds the fields that v0.1.1 does not decode. It is set in the response
 	// to a capabilityProbe or a copyCheckRequest, and in one to the responder's own node.
 	isExtended bool
+	// hasDisputes is never set before clusterversion.DisputedRows.
+	hasDisputes bool
+	disputes    dispute.Set
 }
 
 func (r *response) Code(c *codec.Codec) {
@@ -98,12 +125,16 @@ func (r *response) Code(c *codec.Codec) {
 	c.Bool(&r.hasUnflushedRepair)
 	codec.Optional(c, &r.page, (*mvcc.Page).Code)
 	codec.Optional(c, &r.routes, (*routeReport).Code)
-	if c.HasSuffix(r.isExtended) {
+	if c.HasSuffix(r.isExtended || r.hasDisputes) {
 		c.Bool(&r.isExtended)
 		c.Bool(&r.state.HasRowGaps)
 		if r.page != nil {
 			codec.Uint(c, &r.page.FirstKeyTimestamp)
 		}
+	}
+	if c.HasSuffix(r.hasDisputes) {
+		c.Bool(&r.hasDisputes)
+		r.disputes.Code(c)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
 
 func FuzzDecodeRequest(f *testing.F) {
@@ -18,6 +20,7 @@ func FuzzDecodeRequest(f *testing.F) {
 		{group: 3, repair: &repairRequest{rows: make([]mvcc.StoredRow, 2), floor: 9}},
 		{group: 3, needsFlush: true, verdict: &replica.Verdict{HasDifference: true, IncompleteReplicas: []kv.ReplicaID{5}}},
 		{group: 3, page: &mvcc.PageRequest{Since: 4, SelectsOutcomesByCommit: true}, copyCheck: &copyCheckRequest{gaps: make([]wire.RowGap, 1)}},
+		{group: 3, disputes: &disputeRequest{update: dispute.Update{Compared: []rowcodec.Bounds{rowcodec.AllVersions}, Ceiling: 9}, listedKeys: &rowcodec.AllRows}},
 		{routes: &routeRequest{listedGroups: []kv.GroupID{1, 2}}},
 	} {
 		f.Add(codec.Append(nil, &seed))
@@ -32,6 +35,7 @@ func FuzzDecodeResponse(f *testing.F) {
 	for _, seed := range []response{
 		{incarnation: 1, isServed: true, page: &mvcc.Page{Rows: make([]mvcc.StoredRow, 2), Digest: computeDigest(nil)}},
 		{page: &mvcc.Page{FirstKeyTimestamp: 4}, isExtended: true},
+		{hasDisputes: true},
 		{routes: &routeReport{directoryVersion: 4, owners: []ownerReport{owner}}},
 	} {
 		f.Add(codec.Append(nil, &seed))

@@ -51,6 +51,8 @@ type pass struct {
 	end []byte
 	// pageTimestamp is the mvcc.Page.FirstKeyTimestamp of this node's latest page.
 	pageTimestamp hlc.Timestamp
+	// agreed is that of the latest listing.
+	agreed agreedVersion
 	// countedCursor starts the last page whose repairs are in result.
 	countedCursor []byte
 	// repairedRuns has the incarnation of each node with repairs that a restart would lose.
@@ -83,7 +85,7 @@ func (p *pass) selectVoters(ids []kv.ReplicaID) voterSet {
 
 func (p *pass) resetCursor() {
 	p.cursor, p.listingEnd = mvcc.StartOfRows, mvcc.StartOfRows
-	p.repairedRuns = map[kv.NodeID]uint32{}
+	p.repairedRuns, p.agreed = map[kv.NodeID]uint32{}, agreedVersion{}
 	p.result = RowResult{RepairedRowCount: p.result.RepairedRowCount}
 	p.startedAt = p.verifier.loop.Clock.Now()
 	p.verdict.ObservedAt = p.startedAt
@@ -216,7 +218,7 @@ func (p *pass) readPages(page mvcc.PageRequest, onRead func(window mvcc.Window, 
 }
 
 func (p *pass) compareDigests(maxEnd []byte) {
-	p.readPages(mvcc.PageRequest{End: maxEnd, MaxBytes: digestPageBytes}, func(_ mvcc.Window, pages []*mvcc.Page, end []byte) {
+	p.readPages(mvcc.PageRequest{End: maxEnd, MaxBytes: digestPageBytes}, func(window mvcc.Window, pages []*mvcc.Page, end []byte) {
 		switch {
 		case slices.ContainsFunc(pages, func(page *mvcc.Page) bool { return !bytes.Equal(page.End, end) }):
 			// Equal replicas end at different keys if one has more garbage to skip.
@@ -224,11 +226,12 @@ func (p *pass) compareDigests(maxEnd []byte) {
 		case slices.ContainsFunc(pages, func(page *mvcc.Page) bool { return !bytes.Equal(page.Digest, pages[0].Digest) }):
 			p.verifier.loop.Metrics.Count(metrics.DigestDiffered)
 			p.listingEnd = end
+			p.rewindToKeyStart()
 			p.startNextStep()
 		default:
-			p.result.RowCount += pages[0].RowCount
-			p.result.ByteCount += pages[0].ByteCount
-			p.advanceCursor(end)
+			p.finishPage(p.voters, end, &repairPlan{
+				window: window, resolution: p.resolution, agreed: p.agreed, rowCount: pages[0].RowCount, byteCount: pages[0].ByteCount,
+			})
 		}
 	})
 }
@@ -240,17 +243,16 @@ func (p *pass) compareRows() {
 		for index, page := range pages {
 			listings[index] = listing{node: compared.ids[index].Node(), rows: page.Rows, deletionHorizon: compared.responses[index].state.Horizons.Deletion}
 		}
-		plan := planRepair(window, end, listings, p.resolution)
-		finishPage := func() {
-			p.result.addPlan(p.group, plan)
-			p.advanceCursor(end)
-		}
+		plan := planRepair(window, end, listings, p.resolution, p.agreed)
+		finishPage := func() { p.finishPage(compared, end, plan) }
 		if plan.countAdditions() == 0 && len(plan.unresolved) == 0 {
 			finishPage()
 			return
 		}
 		p.recordDifference(plan)
-		p.callVoters(func(int) request { return request{verdict: &p.verdict} }, func() { p.sendRepairs(compared, plan, finishPage) })
+		p.callVoters(func(index int) request {
+			return request{verdict: &p.verdict, disputes: p.makeDisputeAddition(plan, index)}
+		}, func() { p.sendRepairs(compared, plan, finishPage) })
 	})
 }
 
@@ -282,10 +284,18 @@ func (p *pass) sendRepairs(compared voterSet, plan *repairPlan, done func()) {
 	}, done)
 }
 
-func (p *pass) advanceCursor(end []byte) {
+// finishPage requires that the repairs of plan are stored. compared has the responses with the page.
+func (p *pass) finishPage(compared voterSet, end []byte, plan *repairPlan) {
+	p.replaceDisputes(compared, end, plan, func() {
+		p.result.addPlan(p.group, plan)
+		p.agreed = plan.agreed
+		p.advanceCursor(end, compared.getPageTimestamp())
+	})
+}
+
+func (p *pass) advanceCursor(end []byte, pageTimestamp hlc.Timestamp) {
 	var pause time.Duration
 	if p.getPagePause != nil {
-		pageTimestamp := p.voters.getPageTimestamp()
 		pause, p.pageTimestamp = p.getPagePause(p, pageTimestamp), pageTimestamp
 	}
 	p.cursor, p.progressAt, p.retryCount = bytes.Clone(end), p.verifier.loop.Now, 0

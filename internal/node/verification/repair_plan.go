@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
 
 // Choice is the operator's decision on differences that the replicas cannot decide.
@@ -39,7 +40,7 @@ type Difference struct {
 	// HasConflictingValues is set if Nodes store different values. Otherwise the other
 	// replicas have either missed the row, or deleted it and collected the deletion.
 	HasConflictingValues bool
-	// Nodes have the row.
+	// Nodes have the row. It is empty if the present replicas agree, and a former one differed from them.
 	Nodes []kv.NodeID
 }
 
@@ -59,6 +60,10 @@ type repairPlan struct {
 	// additions has the rows for each listing, in key order. A deletion thus precedes the versions that it hides.
 	additions  [][]mvcc.StoredRow
 	unresolved []Difference
+	// unresolvedDisputes apply to every replica, and repairDisputes to each listing until it has its additions.
+	unresolvedDisputes []dispute.Dispute
+	repairDisputes     [][]dispute.Dispute
+	agreed             agreedVersion
 	// rowCount and byteCount cover the rows that any replica has, except base versions that are deletions.
 	rowCount, byteCount uint64
 }
@@ -66,9 +71,12 @@ type repairPlan struct {
 // rowCopies has the row of each listing, or nil. They share a Pebble key, or are the base versions of one key.
 type rowCopies []*mvcc.StoredRow
 
-// planRepair compares the rows below the Pebble key end.
-func planRepair(window mvcc.Window, end []byte, listings []listing, resolution Resolution) *repairPlan {
-	plan := &repairPlan{window: window, resolution: resolution, listings: listings, additions: make([][]mvcc.StoredRow, len(listings))}
+// planRepair compares the rows below the Pebble key end. agreed is that of the previous page's plan, or zero.
+func planRepair(window mvcc.Window, end []byte, listings []listing, resolution Resolution, agreed agreedVersion) *repairPlan {
+	plan := &repairPlan{
+		window: window, resolution: resolution, listings: listings, agreed: agreed,
+		additions: make([][]mvcc.StoredRow, len(listings)), repairDisputes: make([][]dispute.Dispute, len(listings)),
+	}
 	copiesByKey := map[string]rowCopies{}
 	for index, listed := range listings {
 		for _, row := range listed.rows {
@@ -100,6 +108,10 @@ func (p *repairPlan) compareCopies(copies rowCopies) {
 	if p.resolution.Spans.Contains(key.Key) {
 		choice = p.resolution.Choice
 	}
+	unresolvedCount, additionCounts := len(p.unresolved), make([]int, len(p.additions))
+	for index, rows := range p.additions {
+		additionCounts[index] = len(rows)
+	}
 	switch {
 	case copies.hasConflictingValue(newest):
 		if majority := copies.findMajority(newest.Key); majority != nil && choice == KeepRows {
@@ -118,6 +130,7 @@ func (p *repairPlan) compareCopies(copies rowCopies) {
 	default:
 		p.addUnresolved(copies, newest)
 	}
+	p.observeRow(newest.Key, key, len(p.unresolved) > unresolvedCount, additionCounts)
 }
 
 // compareWithDeletion handles a key whose newest base version is a deletion. One that directly

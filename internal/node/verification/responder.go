@@ -24,7 +24,7 @@ type responder struct {
 	cache         *control.DirectoryCache
 	waitForCopy   func(byteCount int)
 	diskTaskCount int
-	// repairCount counts the finished repairs, of which the first flushedRepairCount are durable.
+	// repairCount counts the finished repairs and changes of disputes, of which the first flushedRepairCount are durable.
 	repairCount, flushedRepairCount uint64
 	// directoryDigest caches the digest of hashedDirectory.
 	hashedDirectory *directory.Directory
@@ -51,6 +51,7 @@ func (s *responder) serveGroupRequest(r *request, respond func(*response)) {
 		respond(result)
 	}
 	s.loop.PostToHost(r.group, func(host *replica.Host) {
+		hasChangedDisputes := serveDisputes(host, r, result)
 		if r.verdict != nil {
 			host.RecordVerdict(r.group, *r.verdict)
 		}
@@ -61,6 +62,9 @@ func (s *responder) serveGroupRequest(r *request, respond func(*response)) {
 		}
 		before, spans := describeRows(host, r)
 		s.loop.Post(func() {
+			if hasChangedDisputes {
+				s.repairCount++
+			}
 			needsDisk := r.page != nil || r.repair != nil || r.needsFlush
 			result.state = before
 			result.isServed = isPermitted(r, &before) && (!needsDisk || s.diskTaskCount < maxDiskTaskCount)
@@ -78,6 +82,22 @@ func (s *responder) serveGroupRequest(r *request, respond func(*response)) {
 			})
 		})
 	})
+}
+
+func serveDisputes(host *replica.Host, r *request, result *response) (hasChanged bool) {
+	if r.disputes != nil {
+		update := r.disputes.update
+		if r.disputes.comparedIncarnation != result.incarnation {
+			update.Compared, update.Decided = nil, nil
+		}
+		hasChanged = host.UpdateDisputes(r.group, update, r.disputes.needsFlush)
+	}
+	disputes := host.GetDisputes(r.group)
+	result.hasDisputes = !disputes.IsEmpty()
+	if r.disputes != nil && r.disputes.listedKeys != nil {
+		result.disputes = disputes.SelectOverlapping(*r.disputes.listedKeys)
+	}
+	return hasChanged
 }
 
 func describeRows(host *replica.Host, r *request) (replica.RowState, kv.SpanSet) {

@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
 
 // This file is what package verification needs of a replica: a description of
@@ -73,6 +74,7 @@ func (v *Verdict) Code(c *codec.Codec) {
 
 type verificationState struct {
 	Verdict
+	disputes dispute.Set
 	// finishedAt is the monotonic time of the last final verdict, or zero.
 	finishedAt time.Duration
 }
@@ -138,8 +140,12 @@ func (h *Host) RecordVerdict(group kv.GroupID, verdict Verdict) {
 	r.setVerdict(verdict)
 }
 
-// setVerdict starts a flush if the verdict changes a restriction.
+// setVerdict starts a flush if the verdict changes a restriction. Disputes are a difference too, because a handover would leave them behind.
 func (r *Replica) setVerdict(verdict Verdict) {
+	if r.isDestroyed {
+		r.setDisputes(dispute.Set{})
+	}
+	verdict.HasDifference = verdict.HasDifference || !r.GetDisputes().IsEmpty()
 	previous, h := r.verification.Verdict, r.host
 	r.verification.Verdict = verdict
 	switch {
@@ -155,7 +161,7 @@ func (r *Replica) setVerdict(verdict Verdict) {
 
 func (l *Loader) restoreVerdicts() (err error) {
 	for _, r := range l.replicas {
-		err = errors.Join(err, r.readMetadata(verdictPrefix, &r.verification.Verdict))
+		err = errors.Join(err, r.readMetadata(verdictPrefix, &r.verification.Verdict), r.readMetadata(disputesPrefix, &r.verification.disputes))
 	}
 	return err
 }

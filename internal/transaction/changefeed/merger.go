@@ -161,6 +161,8 @@ func (m *Merger) HandleResult(read *Read, response wire.Message, now time.Durati
 	case *wire.ChangesResult:
 		m.acceptResult(c, response, now)
 		m.discardExcess(now)
+	case *wire.RowDisputed:
+		m.failure = parakvv1.NewError(reasonUnavailable, "%s", response.DescribeCause(c.group))
 	case *router.Moved:
 		// The next StartReads gets the directory with that handover.
 	default:

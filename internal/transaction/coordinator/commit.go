@@ -168,6 +168,10 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 		t.handleMovedPrepare(moved)
 		return
 	}
+	if disputed, isDisputed := response.(*wire.RowDisputed); isDisputed {
+		t.abort(newDisputedRowError(t.context.Directory.FindGroup(disputed.Key), disputed))
+		return
+	}
 	result, hasResponse := response.(*wire.PrepareResult)
 	t.tracePrepareResult(result)
 	switch {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
@@ -27,6 +28,12 @@ func (t *transaction) newPrepareTimeoutError() *parakvv1.Error {
 		}
 	}
 	return parakvv1.NewError(reasonUnavailable, "transaction %v writes to a group without a reachable majority", t.meta.ID)
+}
+
+func newDisputedRowError(group kv.GroupID, disputed *wire.RowDisputed) *parakvv1.Error {
+	failure := parakvv1.NewError(reasonUnavailable, "%s", disputed.DescribeCause(group))
+	failure.Key = disputed.Key
+	return failure
 }
 
 func newConflictError(key []byte, cause string) *parakvv1.Error {

@@ -91,6 +91,9 @@ func (r *reader) newReadError(group kv.GroupID, response wire.Message) *parakvv1
 	if expired, isExpired := response.(*wire.HistoryExpired); isExpired {
 		return r.newExpiredError(expired)
 	}
+	if disputed, isDisputed := response.(*wire.RowDisputed); isDisputed {
+		return newDisputedRowError(group, disputed)
+	}
 	if _, isShed := response.(*router.Shed); isShed {
 		return newReadOverloadError()
 	}

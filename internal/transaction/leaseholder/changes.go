@@ -40,6 +40,10 @@ func (l *Leaseholder) handleReadChanges(request *wire.ReadChanges, caller eventl
 	if d := l.Context.Directory; hasAllKeys && l.isRecordingStable() && !l.lacksAbandonment(d.ListAbandonedNodes()) && !d.HasUndatedAbandonment() {
 		l.findResolvedTimestamp(request.Spans, now, result)
 	}
+	if refusal := l.stopAtDisputedChange(request, result); refusal != nil {
+		l.Context.Respond(caller, refusal)
+		return
+	}
 	if result.Resolved <= request.After {
 		l.respondWithChanges(caller, request.After, result)
 		return

@@ -90,11 +90,13 @@ func (l *Leaseholder) handlePage(d *deletion) {
 
 // checkPage is checkDeletion after the search. If it returns nil, the rows of d.page are the newest stored versions of their keys.
 func (l *Leaseholder) checkPage(d *deletion) wire.Message {
-	refusal := l.checkDeletion(d.request)
-	if refusal == nil && (d.generation != l.state.GetOwnership().GetGeneration() || !l.state.DropRewrittenRows(d.page)) {
+	if refusal := l.checkDeletion(d.request); refusal != nil {
+		return refusal
+	}
+	if d.generation != l.state.GetOwnership().GetGeneration() || !l.state.DropRewrittenRows(d.page) {
 		return l.postponeDeletion()
 	}
-	return refusal
+	return l.checkDisputedPage(d)
 }
 
 // hasUnstoredCommit reports whether a lock that is known to be committed has a newer version of row.

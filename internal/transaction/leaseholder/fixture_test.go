@@ -18,6 +18,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop/eventlooptest"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/leaseholder"
@@ -109,6 +110,7 @@ func (g *testGroup) UpdateAdmission() *leaseholder.Admission { return &g.admissi
 func (g *testGroup) ScheduleFlush()                          {}
 func (g *testGroup) IsConfinedTo([]kv.NodeID) bool           { return true }
 func (g *testGroup) AreFollowersHealthy() bool               { return true }
+func (g *testGroup) GetDisputes() dispute.Set                { return dispute.Set{} }
 func (g *testGroup) GetSuccessor() kv.NodeID                 { return 0 }
 
 // copyMessage returns the message as its receiver decodes it, and the bytes that it aliases.

@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/cluster/rangestatistics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/command"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/groupstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
@@ -38,6 +39,8 @@ type Replica interface {
 	AreFollowersHealthy() bool
 	// GetSuccessor returns the node that is taking over the lease in a transfer, or zero.
 	GetSuccessor() kv.NodeID
+	// GetDisputes returns the rows of the replica that may be wrong.
+	GetDisputes() dispute.Set
 }
 
 // Services are shared by the leaseholders of one event loop.

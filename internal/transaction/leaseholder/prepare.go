@@ -67,6 +67,9 @@ func (l *Leaseholder) evaluatePrepare(r *request, prepare *wire.Prepare, now hlc
 		l.finishRequest(r, nil)
 		return
 	}
+	if l.refuseDisputedPrepare(r, prepare) {
+		return
+	}
 	// A deletion needs no budget, because its caller sends one page at a time.
 	if r.deletion == nil && !l.admitPrepare(r, prepare) {
 		return

@@ -21,6 +21,9 @@ import (
 // is r.bound or now, each of which a clock has issued for this request alone.
 func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestamp) {
 	l.learnReportedCommit(read)
+	if l.refuseDisputedRead(r, read) {
+		return
+	}
 	if read.Reserve && r.participant != nil && !l.isClosed(r.participant, now) && !l.reserveKeys(r, read.Keys, now) {
 		return
 	}

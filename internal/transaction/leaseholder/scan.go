@@ -62,6 +62,9 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 		l.evaluateScan(r, scan)
 		return
 	}
+	if l.refuseDisputedSpans(r, timestamp, covered) {
+		return
+	}
 	if l.blockOnSpans(r, []kv.Span{covered}, r.getScanBound(scan), false) {
 		pass.recordWait(scan, covered, result, result.Truncated || isFinished)
 		return
@@ -158,6 +161,9 @@ func (l *Leaseholder) findChangedKey(r *request, spans []kv.Span, after hlc.Time
 
 // evaluateValidate checks for locks once, because later ones are timestamped above the validation.
 func (l *Leaseholder) evaluateValidate(r *request, validate *wire.Validate) {
+	if l.refuseDisputedSpans(r, validate.From, validate.Spans...) {
+		return
+	}
 	if r.pieces == nil && l.blockOnSpans(r, validate.Spans, validate.To, true) {
 		return
 	}

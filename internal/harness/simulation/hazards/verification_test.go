@@ -153,7 +153,7 @@ func TestVerificationDoesNotRestoreARowWhoseDeletionWasCollected(t *testing.T) {
 		Group: s.findGroup(bob), Key: []byte(bobSavings), Timestamp: createdAt, Nodes: []kv.NodeID{outdated.GetID()},
 	}))
 	s.requireEventCount("row_repaired", 0)
-	s.requireDeletedSavings()
+	s.submitGet(bobSavings).requireDispute(bobSavings)
 
 	// A decision on another key of the group does not apply.
 	s.requireVerification(kv.MakePointSpan([]byte(bob)), verification.KeepRows, 0, 1)
