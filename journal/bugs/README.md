@@ -102,6 +102,7 @@ The [design decisions](../README.md) have their own index.
 
 ## Replication
 
+- [A crash could lose half of a copy's progress](replication/crash-loses-half-of-a-copy.md)
 - [A distant leader held promises without a lease](replication/distant-leader-holds-promises-without-a-lease.md)
 - [An election timed out before its round trip](replication/election-times-out-before-its-round-trip.md)
 - [A leaseholder that is frozen with its clock served stale reads](replication/frozen-leaseholder-serves-stale-reads.md)
@@ -215,7 +216,8 @@ The [design decisions](../README.md) have their own index.
 ## Peer network
 
 - [A connected node declared itself isolated](network/connected-node-declares-itself-isolated.md)
-- [Packet loss and one slow link are not detected](network/degraded-links-are-not-detected.md)
+- [One slow link is not detected](network/degraded-links-are-not-detected.md)
+- [A node with packet loss kept its leases](network/packet-loss-is-not-detected.md)
 - [Failed handshakes counted as contact](network/failed-handshakes-count-as-contact.md)
 - [The follower of a deposed leader counted as a relay](network/follower-of-a-deposed-leader-counts-as-a-relay.md)
 - [A long round trip counted as a silent node](network/long-round-trip-counts-as-silence.md)

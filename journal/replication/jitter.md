@@ -3,7 +3,7 @@
 ## Problem
 
 A transfer needs about a third of all leaders, so the slowest one sets the tail. The [slow-node detector](slow-nodes.md) needs a lag above 15 ms plus twice the
-peers' peak. A leader that ran 10 ms of every 20 passed it and doubled the p99, and one with [packet loss](../bugs/network/degraded-links-are-not-detected.md) passed it too.
+peers' peak. A leader that ran 10 ms of every 20 passed it and doubled the p99, and one with [packet loss](../bugs/network/packet-loss-is-not-detected.md) passed it too.
 
 ## Which lag is comparable
 

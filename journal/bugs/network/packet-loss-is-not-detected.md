@@ -1,0 +1,25 @@
+# A node with packet loss kept its leases
+
+**Found by** a model that wrote none of the code, testing the limits of load and faults.
+
+## Symptom
+
+One of three nodes lost 10% of its packets, beside 1,000 transfers/s. The median rose from 4 to about 180 ms, and the
+p99 to about 2 s. The node kept its leases and logged nothing. A loss of 100% caused no lasting delay.
+
+## Cause
+
+A missing response was no sample. `ObserveRoundTrip` kept the lowest round trip of an interval, and the replies after a
+retransmission arrive together, the last with a normal one.
+
+## Fix
+
+The [jitter](../../replication/jitter.md) of a node includes the longest round trip of each period, and the age of an
+unanswered heartbeat. With the same loss from nftables, the node gave up its leases. The median was then 7 ms and the p99
+72 ms, on cores that also ran other tests.
+
+The router has the same mistake for [one slow link](degraded-links-are-not-detected.md).
+
+## Test
+
+`TestNodeWithPacketLossGivesUpItsLeases`, which was an expected failure.
