@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
@@ -11,6 +12,10 @@ import (
 // replayLogFactor multiplies the growth that starts a checkpoint while a restarted node applies its log.
 // A checkpoint appends all unapplied entries again, which would stall each loop for about 10 ms per MB.
 const replayLogFactor = 2
+
+// A checkpoint replaces a flush of the store if the log has grown by CheckpointConfig.LogBytes/minGrowthDivisor,
+// which is one segment by default. An earlier one could release none.
+const minGrowthDivisor = 8
 
 // CheckpointConfig connects a Checkpointer to the node's log and records.
 type CheckpointConfig struct {
@@ -39,6 +44,8 @@ type Checkpointer struct {
 	startPosition, flushedPosition raftlog.Position
 	// dueBytes is the growth of the log at which the next checkpoint starts, or zero.
 	dueBytes raftlog.Position
+	// firstFillRatio is the getFillRatio that starts the first checkpoint without a request, or zero.
+	firstFillRatio float64
 	// requests wait for the next checkpoint, and waiters for the running one.
 	requests, waiters []func()
 	// requestsDueAt is when the requests start a checkpoint themselves.
@@ -49,7 +56,15 @@ type Checkpointer struct {
 
 // NewCheckpointer returns a Checkpointer for a restored log.
 func NewCheckpointer(loop *Loop, config CheckpointConfig) *Checkpointer {
-	return &Checkpointer{loop: loop, config: config, startPosition: config.StartPosition, flushedPosition: config.StartPosition}
+	c := &Checkpointer{loop: loop, config: config, startPosition: config.StartPosition, flushedPosition: config.StartPosition}
+	// Nodes that start together fill their logs and write buffers alike, so all would flush within the same
+	// seconds of each cycle. Multiples of the golden ratio spread any number of consecutive IDs evenly over it.
+	_, phase := math.Modf(float64(loop.NodeID) * math.Phi)
+	// A longer log is from a run under load, and keeps the phase of that run.
+	if c.CountUnflushedLogBytes() < uint64(config.LogBytes/minGrowthDivisor) {
+		c.firstFillRatio = phase
+	}
+	return c
 }
 
 // CountUnflushedLogBytes returns the size of the records that no flushed checkpoint covers.
@@ -84,14 +99,12 @@ func (c *Checkpointer) StartIfDue() {
 	}
 	end := c.config.Log.GetEndPosition()
 	growthBytes := end - c.startPosition
-	// A checkpoint shortly after the store's own flush would add a small sorted run, so it replaces that flush.
-	isDue := growthBytes >= c.dueBytes || growthBytes >= c.dueBytes/2 && c.loop.Store.IsFlushImminent()
-	isLogFull := isDue && (growthBytes >= replayLogFactor*c.dueBytes || !c.config.IsReplaying())
+	isLogFull := c.isDueAtGrowth(growthBytes) && (growthBytes >= replayLogFactor*c.dueBytes || !c.config.IsReplaying())
 	isRequested := len(c.requests) > 0 && c.loop.Now >= c.requestsDueAt
 	if c.isRunning || !isLogFull && !isRequested {
 		return
 	} else if isLogFull {
-		c.logFilledAt = c.loop.Now
+		c.logFilledAt, c.firstFillRatio = c.loop.Now, 0
 	}
 	c.waiters, c.requests = c.requests, nil
 	c.isRunning, c.startPosition, c.dueBytes = true, end, 0
@@ -102,6 +115,23 @@ func (c *Checkpointer) StartIfDue() {
 		}
 	}
 	c.loop.PostToHosts(func(host *replica.Host) { host.StartCheckpoint(func() { c.loop.Post(onShardDone) }) })
+}
+
+func (c *Checkpointer) isDueAtGrowth(growthBytes raftlog.Position) bool {
+	switch {
+	case growthBytes >= c.dueBytes:
+		return true
+	case c.firstFillRatio > 0 && c.getFillRatio(growthBytes) >= c.firstFillRatio:
+		return true
+	default:
+		// A checkpoint between two flushes of the store would add a sorted run, and the log would need more segments.
+		return growthBytes >= raftlog.Position(c.config.LogBytes/minGrowthDivisor) && c.loop.Store.IsFlushImminent()
+	}
+}
+
+// getFillRatio reaches 1 when the log or the write buffer causes a flush.
+func (c *Checkpointer) getFillRatio(growthBytes raftlog.Position) float64 {
+	return max(float64(growthBytes)/float64(c.dueBytes), c.loop.Store.GetBufferFillRatio())
 }
 
 func (c *Checkpointer) finishCheckpoint() {

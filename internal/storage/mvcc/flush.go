@@ -7,7 +7,11 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/writebuffer"
 )
 
-const mergePollInterval = 10 * time.Millisecond
+const (
+	mergePollInterval = 10 * time.Millisecond
+	// imminentFillRatio leaves a checkpoint the time to start its flush before the store's own.
+	imminentFillRatio = 15.0 / 16
+)
 
 // Flush blocks until everything committed before the call is durable.
 func (s *Store) Flush() error {
@@ -15,9 +19,15 @@ func (s *Store) Flush() error {
 }
 
 // IsFlushImminent reports that the store is about to flush by itself, so a Flush now adds no sorted run.
-// It is false with Options.MergesSynchronously, because the size at which a buffer is full is random.
-func (s *Store) IsFlushImminent() bool {
-	return !s.options.MergesSynchronously && s.buffers.Load().Active.IsNearlyFull()
+func (s *Store) IsFlushImminent() bool { return s.GetBufferFillRatio() >= imminentFillRatio }
+
+// GetBufferFillRatio is 0 for an empty write buffer, and 1 when the store flushes by itself. It
+// is 0 with Options.MergesSynchronously, because the size at which a buffer is full is random.
+func (s *Store) GetBufferFillRatio() float64 {
+	if s.options.MergesSynchronously {
+		return 0
+	}
+	return s.buffers.Load().Active.GetFillRatio()
 }
 
 func (s *Store) flushFullBuffer() {

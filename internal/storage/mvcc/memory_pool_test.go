@@ -111,7 +111,7 @@ func TestMemoryStaysWithinItsLimitsWhileTheDataGrows(t *testing.T) {
 			key := binary.BigEndian.AppendUint64(nil, random.Uint64())
 			requireEqual(t, "exists", index%10 == 0 && session.Get(key, 1).Exists, false)
 			session.Insert(key, makeVersion(1, testcheck.MakeRandomText(round*keysPerRound+index, valueBytes)))
-			if session.Commit(); store.buffers.Load().Active.IsNearlyFull() {
+			if session.Commit(); store.buffers.Load().Active.GetFillRatio() >= imminentFillRatio {
 				requireNoError(t, store.Flush())
 			}
 		}

@@ -99,8 +99,8 @@ func (b *Buffer) WatchSeal() <-chan struct{} { return b.sealed }
 // IsFull reports whether the buffer is due for a flush.
 func (b *Buffer) IsFull() bool { return b.usedBytes.Load() >= b.flushBytes }
 
-// IsNearlyFull precedes IsFull by a sixteenth of the buffer.
-func (b *Buffer) IsNearlyFull() bool { return b.usedBytes.Load() >= b.flushBytes-b.flushBytes/16 }
+// GetFillRatio is 0 for an empty buffer, and reaches 1 with IsFull.
+func (b *Buffer) GetFillRatio() float64 { return float64(b.usedBytes.Load()) / float64(b.flushBytes) }
 
 func getUnsortedCapacity(rowCount int) int { return min(max(rowCount/2, 1), maxUnsortedCapacity) }
 
