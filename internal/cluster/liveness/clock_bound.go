@@ -34,12 +34,6 @@ func (t *Tracker) GetClockBound(stamp hlc.Timestamp, receivedAt time.Duration) C
 	return max(t.getNodeClockBound(kv.NodeID(t.config.Clock.GetIssuer(stamp))), makeClockBound(stamp, receivedAt))
 }
 
-// HasClockPassed reports whether the node that has issued stamp has shown a clock of at least timestamp. Any goroutine may call it.
-func (t *Tracker) HasClockPassed(stamp, timestamp hlc.Timestamp) bool {
-	node := kv.NodeID(t.config.Clock.GetIssuer(stamp))
-	return stamp >= timestamp || node == t.config.NodeID || hlc.Timestamp(t.getOrCreatePeer(node).frameClock.Load()) >= timestamp
-}
-
 func (t *Tracker) getNodeClockBound(node kv.NodeID) ClockBound {
 	if node == t.config.NodeID {
 		return makeClockBound(t.config.Clock.Peek(), t.config.ReadMonotonic())

@@ -100,8 +100,6 @@ type peer struct {
 	echoedSentAt atomic.Int64
 	// clockBound is the ClockBound of the latest frame from the peer, or zero.
 	clockBound atomic.Int64
-	// frameClock is the clock in that frame.
-	frameClock atomic.Uint64
 
 	exchange // control loop only
 	acceptedRun
@@ -267,7 +265,6 @@ func (t *Tracker) ObserveFrame(from kv.NodeID, header wire.FrameHeader, hasData 
 	p := t.getOrCreatePeer(from)
 	now := t.config.ReadMonotonic()
 	p.heardAt.Store(int64(now))
-	p.frameClock.Store(uint64(header.Clock))
 	p.clockBound.Store(int64(makeClockBound(header.Clock, now)))
 	if p.directoryVersion.Load() != header.DirectoryVersion {
 		p.directoryVersion.Store(header.DirectoryVersion)

@@ -86,37 +86,18 @@ func (t *transaction) respondAfterAddClocks() {
 	dueAt := t.getResponseTime()
 	switch wait := dueAt - t.context.ReadMonotonic(); {
 	case wait > max(maxCommitWait, t.context.Liveness.GetRoundTime()):
-		deadline := t.context.Now + parakvv1.MaxCommitOverrun
+		deadline := min(dueAt, t.context.Now+parakvv1.MaxCommitOverrun)
 		t.raiseClocks(t.machine.GetTimestamp(), t.listAddGroups, deadline, func(isRaised bool) {
-			if isRaised {
+			if isRaised || t.context.Now >= dueAt {
 				t.releaseResponse()
 			} else {
 				t.failHeldResponse()
 			}
 		})
+	case wait > 0:
+		t.runAt(dueAt, t.buffers.releaseResponse)
 	default:
-		t.awaitClockFrames(t.context.Now + maxFrameWait)
-	}
-}
-
-const frameCheckInterval, maxFrameWait = 20 * time.Microsecond, 2 * time.Millisecond
-
-// awaitClockFrames replaces the assumption of proof 1 with a frame from each clock. From deadline on, it asks for those frames.
-func (t *transaction) awaitClockFrames(deadline time.Duration) {
-	timestamp := t.machine.GetTimestamp()
-	switch {
-	case !slices.ContainsFunc(t.addStamps, func(stamp addStamp) bool { return !t.context.Liveness.HasClockPassed(stamp.timestamp, timestamp) }):
 		t.releaseResponse()
-	case t.context.Now < deadline:
-		t.runAt(t.context.Now+frameCheckInterval, func() { t.awaitClockFrames(deadline) })
-	default:
-		t.raiseClocks(timestamp, t.listAddGroups, t.context.Now+parakvv1.MaxCommitOverrun, func(isRaised bool) {
-			if isRaised {
-				t.releaseResponse()
-			} else {
-				t.failHeldResponse()
-			}
-		})
 	}
 }
 
@@ -164,7 +145,9 @@ type clockRaise struct {
 func (c *Coordinator) raiseClocks(timestamp hlc.Timestamp, listGroups func() []kv.GroupID, deadline time.Duration, done func(isRaised bool)) {
 	c.context.Clock.Observe(timestamp) // Each frame's header carries the clock.
 	r := &clockRaise{Coordinator: c, listGroups: listGroups, done: done}
-	r.provenAt = noDeadline // Proof 3 assumes running clocks too.
+	for _, group := range listGroups() {
+		r.provenAt = max(r.provenAt, c.context.Liveness.GetLeaseTimeAbove(c.context.Directory.Groups[group].Replicas, timestamp))
+	}
 	r.deadline = min(deadline, r.provenAt)
 	r.sendRequests()
 }
