@@ -225,7 +225,7 @@ func (r *Replica) endAcknowledgements() {
 		zone := &r.leadership.callerZones[index]
 		r.sendAcknowledgements(zone, zone.countThrough(r.commitIndex), false)
 		for _, acknowledgement := range zone.acknowledgements {
-			r.context.RedirectAcknowledgement(r.group, &acknowledgement, r.GetSuccessor())
+			r.context.RedirectAcknowledgement(r.group, &acknowledgement)
 		}
 	}
 }

@@ -107,7 +107,9 @@ type Host struct {
 	// remainingTransferCount limits the lease transfers that start in one tick.
 	remainingTransferCount int
 	// nextReturnAt is when the next lease may return to its preferred replica.
-	nextReturnAt  time.Duration
+	nextReturnAt time.Duration
+	// coordinators has the time of the latest batch of Prepares from each loop of each node.
+	coordinators  map[coordinatorLoop]time.Duration
 	measuredCount int
 }
 
@@ -128,6 +130,7 @@ func NewHost(config Config) *Host {
 	return &Host{
 		config: config, context: context, session: session, workspace: groupstate.NewWorkspace(session, context.Metrics, context.PieceBytes),
 		byGroup: map[kv.GroupID]*Replica{}, initializing: map[kv.GroupID]bool{}, gatedGroups: map[kv.GroupID]bool{}, delayMeter: flowcontrol.DelayMeter{},
+		coordinators: map[coordinatorLoop]time.Duration{},
 	}
 }
 

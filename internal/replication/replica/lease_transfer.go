@@ -142,15 +142,20 @@ func (r *Replica) transferLease(target kv.NodeID) error {
 }
 
 func (r *Replica) startTransfer(target kv.ReplicaID) {
+	if r.leaseholder != nil {
+		r.leaseholder.Flush()
+	}
+	// In a steady period, the election starts before the loop handles another request.
+	isLogSent := r.isLogSent(target)
 	r.startRaftTransfer(target)
 	r.leadership.transferTarget = target
+	if isLogSent {
+		r.startSuccessorElection()
+	}
 }
 
 // startRaftTransfer ends the lease. It is the part of a transfer that the Raft library carries out without advanceTransfer.
 func (r *Replica) startRaftTransfer(target kv.ReplicaID) {
-	if r.leaseholder != nil {
-		r.leaseholder.Flush()
-	}
 	r.leadership.transferDeadline = r.context.Now + r.extendToRoundTrip(transferTimeout) + 2*r.context.Liveness.GetSyncWait(target.Node())
 	r.replayAndGetRaft().TransferLeader(uint64(target))
 	r.context.Metrics.Count(metrics.LeaseTransferred)
@@ -161,10 +166,8 @@ func (r *Replica) startRaftTransfer(target kv.ReplicaID) {
 // advanceTransfer follows the output of the Raft library, in each batch of events of a transfer.
 func (r *Replica) advanceTransfer() {
 	l := r.leadership
-	if r.successor.term <= r.term && r.areLastEntriesInTransit(l.transferTarget) {
-		// The library would wait one round for their acknowledgement. If they are lost, the target loses the election.
-		r.host.outgoing = wire.Raft{Type: uint8(raftpb.MsgTimeoutNow), From: r.id, To: l.transferTarget, Term: r.term}
-		r.sendOutgoing()
+	if r.successor.term <= r.term && r.isLogSent(l.transferTarget) {
+		r.startSuccessorElection()
 	}
 	if request := l.deferredVoteRequest; request != nil && !r.mayStillRespond() {
 		l.deferredVoteRequest = nil
@@ -188,15 +191,25 @@ func (r *Replica) deferTransferVote(request *wire.Raft) bool {
 	return true
 }
 
-// areLastEntriesInTransit reports whether the follower has been sent the whole log in order, but has not acknowledged all of it.
-func (r *Replica) areLastEntriesInTransit(id kv.ReplicaID) (areInTransit bool) {
-	lastIndex := r.log.GetLastIndex()
-	r.replayAndGetRaft().WithProgress(func(rawID uint64, _ raft.ProgressType, progress tracker.Progress) {
+// isLogSent reports whether all entries have left for the follower, in order.
+func (r *Replica) isLogSent(id kv.ReplicaID) (isSent bool) {
+	rawNode, lastIndex := r.replayAndGetRaft(), r.log.GetLastIndex()
+	rawNode.WithProgress(func(rawID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if rawID == uint64(id) {
-			areInTransit = progress.State == tracker.StateReplicate && progress.Next > lastIndex && progress.Match < lastIndex
+			isSent = progress.State == tracker.StateReplicate && progress.Next > lastIndex
 		}
 	})
-	return areInTransit
+	return isSent && !rawNode.HasReady()
+}
+
+// startSuccessorElection follows the end of the lease and the last entries. The Raft library would first wait
+// one round for their acknowledgement. If they are lost, the target loses the election, and another follows.
+func (r *Replica) startSuccessorElection() {
+	target := r.leadership.transferTarget
+	r.host.outgoing = wire.Raft{Type: uint8(raftpb.MsgTimeoutNow), From: r.id, To: target, Term: r.term}
+	r.sendOutgoing()
+	r.expectSuccessor(target, r.term+1)
+	r.announceSuccessor()
 }
 
 // abandonTransfer moves to the next term, because a delayed MsgTimeoutNow could

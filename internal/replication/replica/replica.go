@@ -180,6 +180,7 @@ func (r *Replica) tick() bool {
 
 func (r *Replica) handleRequest(envelope *wire.Envelope) {
 	if r.isServing() {
+		r.host.recordCoordinator(envelope)
 		if r.host.startPreload(envelope, r.state) {
 			return
 		}
@@ -203,7 +204,7 @@ func (r *Replica) redirectRequest(envelope *wire.Envelope) {
 		return
 	}
 	if leader == 0 && envelope.Origin == 0 {
-		leader = r.GetSuccessor() // A router would take it for a leader that its relay has reached.
+		leader = r.getSuccessorNode() // A router would take it for a leader that its relay has reached.
 	}
 	r.context.RespondToAll(envelope, &wire.Redirect{Leader: cmp.Or(leader, r.getUnlistedPeerNode()), AwaitedNode: r.getAwaitedNode()})
 }
@@ -344,7 +345,7 @@ func (r *Replica) flush() {
 				r.host.scheduleFlushAt(r, retryAt)
 			}
 		}
-		if r.leadership != nil && r.leadership.transferTarget != 0 && !r.hasReady() {
+		if r.leadership != nil && r.leadership.transferTarget != 0 {
 			r.advanceTransfer()
 		}
 		if !r.hasReady() {
@@ -468,8 +469,6 @@ func (r *Replica) sendOutgoing() {
 		}
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.observeOwnVote(!message.Reject)
-	case raftpb.MsgTimeoutNow:
-		r.expectSuccessor(to, message.Term+1)
 	default:
 		message.MatchedIndex, message.WithheldIndex = r.getMatchedIndexFor(to), r.getWithheldIndexFor(to)
 	}

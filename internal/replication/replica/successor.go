@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
 // During the election of a lease transfer, the other replicas redirect requests to its target, which queues them until it
@@ -29,6 +33,15 @@ type successor struct {
 	expiresAt time.Duration
 }
 
+type coordinatorLoop struct {
+	node kv.NodeID
+	loop uint8
+}
+
+func compareCoordinatorLoops(left, right coordinatorLoop) int {
+	return cmp.Or(cmp.Compare(left.node, right.node), cmp.Compare(left.loop, right.loop))
+}
+
 type queuedRequest struct {
 	envelope wire.Envelope
 	delivery tracing.Delivery
@@ -44,12 +57,32 @@ func (r *Replica) hasSuccessor() bool {
 	return r.term <= r.successor.term && r.context.Now < r.successor.expiresAt
 }
 
-// GetSuccessor implements leaseholder.Replica.
-func (r *Replica) GetSuccessor() kv.NodeID {
+// getSuccessorNode returns where to redirect a request, or zero.
+func (r *Replica) getSuccessorNode() kv.NodeID {
 	if r.hasSuccessor() && r.successor.id != r.id {
 		return r.successor.id.Node()
 	}
 	return 0
+}
+
+// recordCoordinator follows each request that a leaseholder gets.
+func (h *Host) recordCoordinator(envelope *wire.Envelope) {
+	if batch, isBatch := envelope.Body.(*wire.PrepareBatch); isBatch && envelope.Origin == 0 && len(batch.Items) > 0 {
+		h.coordinators[coordinatorLoop{envelope.From, uint8(batch.Items[0].CallID.GetLoop())}] = h.context.Now
+	}
+}
+
+// announceSuccessor tells the recent coordinators of a group with transactions. Other callers get a redirect.
+func (r *Replica) announceSuccessor() {
+	if r.leaseholder == nil || r.leaseholder.IsIdle() {
+		return
+	}
+	maps.DeleteFunc(r.host.coordinators, func(_ coordinatorLoop, sentAt time.Duration) bool {
+		return r.context.Now-sentAt > router.ResendInterval
+	})
+	for _, coordinator := range slices.SortedFunc(maps.Keys(r.host.coordinators), compareCoordinatorLoops) {
+		r.context.Send(coordinator.node, router.MakeAnnouncement(r.group, r.successor.id.Node(), int(coordinator.loop)))
+	}
 }
 
 // isAboutToServe reports whether this replica is the target of a transfer whose election has not failed.

@@ -180,7 +180,7 @@ func (c Caller) GetRestoreStage() directory.RestoreStage {
 	return directory.RestoreStage(c.callID.GetRestoreStage())
 }
 
-// RedirectAcknowledgement tells the caller of a Prepare that its leaseholder's term has ended without a result. successor may be zero.
-func (c *Context) RedirectAcknowledgement(group kv.GroupID, acknowledgement *wire.Acknowledgement, successor kv.NodeID) {
-	c.Send(acknowledgement.Caller, wire.Envelope{Group: group, CallID: acknowledgement.CallID, Body: &wire.Redirect{Leader: successor}})
+// RedirectAcknowledgement tells the caller of a Prepare that its leaseholder's term has ended without a result.
+func (c *Context) RedirectAcknowledgement(group kv.GroupID, acknowledgement *wire.Acknowledgement) {
+	c.Send(acknowledgement.Caller, wire.Envelope{Group: group, CallID: acknowledgement.CallID, Body: &wire.Redirect{}})
 }

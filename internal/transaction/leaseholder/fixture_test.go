@@ -111,7 +111,6 @@ func (g *testGroup) ScheduleFlush()                          {}
 func (g *testGroup) IsConfinedTo([]kv.NodeID) bool           { return true }
 func (g *testGroup) AreFollowersHealthy() bool               { return true }
 func (g *testGroup) GetDisputes() dispute.Set                { return dispute.Set{} }
-func (g *testGroup) GetSuccessor() kv.NodeID                 { return 0 }
 
 // copyMessage returns the message as its receiver decodes it, and the bytes that it aliases.
 func copyMessage(message wire.Message) (copied wire.Message, encoded []byte) {

@@ -37,8 +37,6 @@ type Replica interface {
 	IsConfinedTo(nodes []kv.NodeID) bool
 	// AreFollowersHealthy reports whether every follower is live and up to date.
 	AreFollowersHealthy() bool
-	// GetSuccessor returns the node that is taking over the lease in a transfer, or zero.
-	GetSuccessor() kv.NodeID
 	// GetDisputes returns the rows of the replica that may be wrong.
 	GetDisputes() dispute.Set
 }
@@ -188,10 +186,10 @@ func (l *Leaseholder) RetryWoken() {
 // leaseholder again. Its request may still take effect, and the caller then gets that result too:
 // on slow disks, the lease can lapse during every entry.
 func (l *Leaseholder) RedirectCallers() {
-	redirect := &wire.Redirect{Leader: l.replica.GetSuccessor()}
+	redirect := &wire.Redirect{}
 	for _, r := range l.waiting {
 		if !r.hasResponse {
-			l.finishRequest(r, l.newRedirect(r.body))
+			l.finishRequest(r, newRedirect(r.body))
 		}
 	}
 	l.waiting, l.waitingReservations = nil, nil
@@ -222,7 +220,7 @@ func (l *Leaseholder) Close() {
 	l.RedirectCallers()
 	// The replica redirects the acknowledgements of proposed entries, and has not received these.
 	for _, acknowledgement := range l.next.acknowledgements {
-		l.Context.RedirectAcknowledgement(l.group, &acknowledgement, l.replica.GetSuccessor())
+		l.Context.RedirectAcknowledgement(l.group, &acknowledgement)
 	}
 	// The loop's slabs outlive the term, and an object that is not freed would keep its whole lock table alive.
 	for len(l.participantOrder) > 0 {

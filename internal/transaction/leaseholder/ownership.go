@@ -148,7 +148,7 @@ func (l *Leaseholder) retryHeldRequests(hasLease bool) {
 		if hasLease {
 			l.dispatch(r.body, r.caller)
 		} else {
-			l.Context.Respond(r.caller, l.newRedirect(r.body))
+			l.Context.Respond(r.caller, newRedirect(r.body))
 		}
 	}
 }

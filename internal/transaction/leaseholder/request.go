@@ -90,7 +90,7 @@ func (l *Leaseholder) evaluate(r *request) {
 	l.Context.Clock.Observe(getReadTimestamp(r.body))
 	now := l.Context.Clock.Now()
 	if !l.replica.HasLease(now) {
-		l.finishRequest(r, l.newRedirect(r.body))
+		l.finishRequest(r, newRedirect(r.body))
 		return
 	}
 	if l.rejectAcrossRestore(r) {
@@ -183,8 +183,8 @@ func getWitness(body wire.Message) wire.TermWitness {
 func (r *request) storeBound() { r.body = wire.CopyWithReadBound(r.body, r.bound) }
 
 // newRedirect lets a waiting read keep its bound at the next leaseholder.
-func (l *Leaseholder) newRedirect(body wire.Message) *wire.Redirect {
-	return &wire.Redirect{Leader: l.replica.GetSuccessor(), ReadBound: getReadBound(body), Witness: getWitness(body)}
+func newRedirect(body wire.Message) *wire.Redirect {
+	return &wire.Redirect{ReadBound: getReadBound(body), Witness: getWitness(body)}
 }
 
 // finishRequest ends the request. It sends nothing if message is nil.

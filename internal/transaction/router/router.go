@@ -128,6 +128,8 @@ type Router struct {
 	reportedGroups []kv.GroupID
 	// hasNewRoute is set if a leaseholder has changed since the last Tick, which then skips no call.
 	hasNewRoute bool
+	// hasAnnouncement is set if one has changed a route in this batch of events.
+	hasAnnouncement bool
 	// moved may include calls that have finished since.
 	moved []movedCall
 	// rerouteCount counts the reroutes of the batch that began at reroutedAt.
@@ -347,6 +349,8 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	}
 	call := r.findCall(envelope.CallID)
 	switch {
+	case isRedirect && isAnnouncement(envelope.CallID):
+		r.handleAnnouncement(envelope.Group, envelope.From, redirect.Leader)
 	case isProxyProbe(envelope.CallID):
 		r.recordProxy(envelope)
 	case call == nil:
