@@ -11,6 +11,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/tracing"
 )
 
 // consensusRound is R on the idle cluster, with the default time for which each of three runs keeps a loop busy.
@@ -22,80 +23,108 @@ type timedTransfer struct {
 	stageMicroseconds []uint32
 }
 
-// timeTransfers moves the leases of the first groupCount groups of one node back and forth. The arrivals do not depend on
-// groupCount, so the result is indexed by the time of submission.
-func timeTransfers(t *testing.T, groupCount int) map[time.Duration]timedTransfer {
+// moveScenario moves all leases of the node with the busiest account away and back.
+type moveScenario struct {
+	name      string
+	moveCount int
+	// pause stops the loops of that node after the batch of events in which it starts to give up its leases.
+	pause    time.Duration
+	maxDelay time.Duration
+}
+
+// timeTransfers sends that node no client, like a leaseholder of a large cluster. The arrivals
+// do not depend on scenario, so the result is indexed by the time of submission.
+func timeTransfers(t *testing.T, scenario moveScenario) map[time.Duration]timedTransfer {
 	const (
-		moveCount = 2
+		periodCount = 4
 		// A leader takes a follower for current after one probe interval.
-		transfersPerMove = 6_500
+		transfersPerPeriod = 6_500
 	)
 	l := startWarmLedger(t, 20_000, defaultRate)
-	source, target := l.hosts[3], l.hosts[4]
+	d := l.hosts[0].node.GetDirectory()
+	replicas := d.Groups[d.FindGroup(appendKey(nil, 0, balanceRow))].Replicas
+	preferred, other := l.hosts[replicas[0].Node()-1], l.hosts[replicas[1].Node()-1]
 	var groups []kv.GroupID
-	for _, group := range source.node.GetDirectory().Groups {
-		if group.Replicas[0].Node() == source.id && len(groups) < groupCount {
+	for _, group := range d.Groups {
+		if group.Replicas[0].Node() == preferred.id {
 			groups = append(groups, group.ID)
 		}
 	}
-	if len(groups) != groupCount {
-		t.Fatalf("node=%d leads group_count=%d, expected at least %d", source.id, len(groups), groupCount)
-	}
+	l.idleHost = preferred
+	l.submitTransfers(transfersPerPeriod, defaultRate)
 	transfers := map[time.Duration]timedTransfer{}
 	l.observeResponse = func(finished *transfer, response *parakvv1.CommitResponse) {
 		transfers[finished.submittedAt] = timedTransfer{l.now - finished.submittedAt, slices.Clone(response.StageMicroseconds)}
 	}
-	for range moveCount {
-		for _, group := range groups {
-			source.node.TransferLease(group, target.id, func(err error) { testcheck.RequireNoError(t, err) })
+	for period := range periodCount {
+		source, target := preferred, other
+		if period%2 == 1 {
+			source, target = other, preferred
 		}
-		l.submitTransfers(transfersPerMove, defaultRate)
-		source, target = target, source
+		for _, group := range groups {
+			if period < scenario.moveCount {
+				source.node.TransferLease(group, target.id, func(err error) { testcheck.RequireNoError(t, err) })
+			}
+		}
+		if source == preferred && scenario.pause > 0 {
+			source.pauseAfterNextRun(scenario.pause)
+		}
+		l.submitTransfers(transfersPerPeriod, defaultRate)
 	}
 	l.checkResults()
 	return transfers
 }
 
+// pauseAfterNextRun runs each loop of the host now, and then not for duration. Its syncs continue.
+func (h *host) pauseAfterNextRun(duration time.Duration) {
+	for index := range shardCount + 1 {
+		h.node.RunLoop(index)
+		h.loops[index] = loopState{runAt: h.now + duration, busyUntil: h.now + duration}
+	}
+}
+
 // formatMeanStages omits the stages below 50 µs.
 func formatMeanStages(transfers []timedTransfer) string {
 	var fields []string
-	for stage := range transfers[0].stageMicroseconds {
+	for stage := range tracing.StageCount {
 		totalMicroseconds := 0
 		for _, timed := range transfers {
 			totalMicroseconds += int(timed.stageMicroseconds[stage])
 		}
 		if mean := time.Duration(totalMicroseconds/len(transfers)) * time.Microsecond; mean >= 50*time.Microsecond {
-			fields = append(fields, fmt.Sprintf("%s=%v", strings.ToLower(strings.TrimPrefix(parakvv1.TraceStage(stage).String(), "TRACE_STAGE_")), mean))
+			fields = append(fields, fmt.Sprintf("%s=%v", tracing.GetStageName(stage), mean))
 		}
 	}
 	return strings.Join(fields, " ")
 }
 
 func TestPlannedLeaseMoveDelaysTransfersBriefly(t *testing.T) {
-	const (
-		maxDelay = 3 * consensusRound
-		// A transfer is also up to this much faster or slower with the other leaseholder.
-		maxPathDifference = consensusRound
-		slowestCount      = 100
-	)
-	undisturbed := timeTransfers(t, 0)
-	for _, groupCount := range []int{1, 2} {
-		disturbed := timeTransfers(t, groupCount)
-		getDelay := func(at time.Duration) time.Duration { return disturbed[at].latency - undisturbed[at].latency }
-		delayed := slices.DeleteFunc(slices.Sorted(maps.Keys(disturbed)), func(at time.Duration) bool { return getDelay(at) <= maxPathDifference })
-		slices.SortStableFunc(delayed, func(left, right time.Duration) int { return int(getDelay(right) - getDelay(left)) })
-		if len(delayed) == 0 {
-			t.Fatalf("group_count=%d: no transfer overlapped a move", groupCount)
-		}
-		var slowest []timedTransfer
-		for _, at := range delayed[:min(slowestCount, len(delayed))] {
-			slowest = append(slowest, disturbed[at])
-		}
-		longest := getDelay(delayed[0])
-		t.Logf("group_count=%d delayed_count=%d max_delay=%v (%.1f R) delay of the %d slowest>=%v, with stages %s",
-			groupCount, len(delayed), longest, float64(longest)/float64(consensusRound), len(slowest), getDelay(delayed[len(slowest)-1]), formatMeanStages(slowest))
-		if longest > maxDelay {
-			t.Errorf("group_count=%d: max_delay=%v, expected at most %v", groupCount, longest, maxDelay)
-		}
+	const slowestCount = 50
+	undisturbed := timeTransfers(t, moveScenario{})
+	for _, scenario := range []moveScenario{
+		{name: "the predecessor runs", moveCount: 4, maxDelay: 3 * consensusRound},
+		// The successor responds to the last entries, and an add on one of their keys waits for that commit.
+		{name: "the predecessor pauses", moveCount: 4, pause: 40 * time.Millisecond, maxDelay: 4 * consensusRound},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			disturbed := timeTransfers(t, scenario)
+			getDelay := func(at time.Duration) time.Duration { return disturbed[at].latency - undisturbed[at].latency }
+			// A transfer may be a round faster or slower with the other leaseholder.
+			delayed := slices.DeleteFunc(slices.Sorted(maps.Keys(disturbed)), func(at time.Duration) bool { return getDelay(at) <= consensusRound })
+			slices.SortStableFunc(delayed, func(left, right time.Duration) int { return int(getDelay(right) - getDelay(left)) })
+			if len(delayed) < slowestCount {
+				t.Fatalf("delayed_count=%d, expected at least %d transfers to overlap a move", len(delayed), slowestCount)
+			}
+			var slowest []timedTransfer
+			for _, at := range delayed[:slowestCount] {
+				slowest = append(slowest, disturbed[at])
+			}
+			longest := getDelay(delayed[0])
+			t.Logf("delayed_count=%d max_delay=%v (%.1f R), and the %d most delayed have the stages %s",
+				len(delayed), longest, float64(longest)/float64(consensusRound), slowestCount, formatMeanStages(slowest))
+			if longest > scenario.maxDelay {
+				t.Errorf("max_delay=%v, expected at most %v", longest, scenario.maxDelay)
+			}
+		})
 	}
 }

@@ -46,6 +46,8 @@ type ledger struct {
 	submittedCount, committedCount uint64
 	totalLatency                   time.Duration
 	finishedTransfers              delayQueue[*transfer]
+	// idleHost is nil, or passes its transfers to the next host.
+	idleHost *host
 	// observeResponse may be nil.
 	observeResponse func(*transfer, *parakvv1.CommitResponse)
 	// arena is the space for keys and values. It is never reused, because a node need not release a request.
@@ -162,6 +164,9 @@ func (l *ledger) submitTransfer() {
 		}
 	}
 	hostIndex := l.random.IntN(*coordinatorCount)
+	if l.hosts[hostIndex] == l.idleHost {
+		hostIndex = (hostIndex + 1) % nodeCount
+	}
 	coordinator := l.hosts[hostIndex].node
 	t.batch.TransactionId = t.claimBytes(parakvv1.TransactionID{
 		ClusterID: clusterID, NodeID: uint32(coordinator.GetID()), Incarnation: l.incarnations[hostIndex], Nonce: l.random.Uint64(),

@@ -214,6 +214,9 @@ func (h *Host) Handle(envelope *wire.Envelope) {
 		if r.leaseholder != nil {
 			r.leaseholder.HandleProgress(body)
 			r.ScheduleFlush()
+		} else if r.isAboutToServe() && len(r.queuedProgress) < maxQueuedProgressCount {
+			r.queuedProgress = append(r.queuedProgress, *body)
+			r.activate()
 		}
 	case *wire.Stale:
 		if r.leaseholder != nil {

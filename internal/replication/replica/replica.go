@@ -97,9 +97,8 @@ type Replica struct {
 	directAcks directAcks
 	probes     []probe
 	successor  successor
-	// queuedRequests wait for the end of this replica's election as successor.
-	queuedRequests []queuedRequest
-	replacement    replacement
+	successorQueue
+	replacement replacement
 	// receivedAppends serves only traces.
 	receivedAppends []receivedAppend
 	// verification has the latest result of the comparison of the group's replicas.
@@ -164,7 +163,7 @@ func (r *Replica) tick() bool {
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	needsTick := r.tickRemoval()
 	r.releaseQueuedRequests()
-	needsTick = len(r.queuedRequests) > 0 || needsTick
+	needsTick = !r.successorQueue.isEmpty() || needsTick
 	needsTick = r.tickLogOnly() || needsTick
 	needsTick = r.tickRowGaps() || needsTick
 	needsTick = r.tickResynchronization() || needsTick

@@ -23,7 +23,8 @@ const (
 	// successorTimeout ends both if the election takes longer. Routers then keep new commits from taking locks in other groups.
 	successorTimeout = probeInterval
 	// maxQueuedRequestCount counts a batch of Prepares as one request.
-	maxQueuedRequestCount = 4096
+	maxQueuedRequestCount  = 4096
+	maxQueuedProgressCount = 16 << 10
 )
 
 // successor is the target of a lease transfer, which campaigns in term.
@@ -40,6 +41,16 @@ type coordinatorLoop struct {
 
 func compareCoordinatorLoops(left, right coordinatorLoop) int {
 	return cmp.Or(cmp.Compare(left.node, right.node), cmp.Compare(left.loop, right.loop))
+}
+
+// successorQueue has the messages that wait for the end of this replica's election.
+type successorQueue struct {
+	queuedRequests []queuedRequest
+	queuedProgress []wire.Progress
+}
+
+func (q *successorQueue) isEmpty() bool {
+	return len(q.queuedRequests) == 0 && len(q.queuedProgress) == 0
 }
 
 type queuedRequest struct {
@@ -105,11 +116,14 @@ func (r *Replica) queueRequest(envelope *wire.Envelope) bool {
 
 // releaseQueuedRequests serves or redirects the queued requests, unless the election is still in progress.
 func (r *Replica) releaseQueuedRequests() {
-	if len(r.queuedRequests) == 0 || (r.isAboutToServe() && !r.isServing()) {
+	if r.successorQueue.isEmpty() || (r.isAboutToServe() && !r.isServing()) {
 		return
 	}
-	queued, currentDelivery := r.queuedRequests, r.context.Delivery
-	r.queuedRequests = nil
+	queued, progress, currentDelivery := r.queuedRequests, r.queuedProgress, r.context.Delivery
+	r.successorQueue = successorQueue{}
+	for index := 0; index < len(progress) && r.leaseholder != nil; index++ {
+		r.leaseholder.HandleProgress(&progress[index])
+	}
 	for index := range queued {
 		r.context.Delivery = queued[index].delivery
 		r.context.Delivery.HandledAt = r.context.GetBatchInstant()

@@ -86,10 +86,12 @@ type timer struct {
 
 // New returns a Coordinator that rejects new transactions beyond maxTransactionCount.
 func New(context *eventloop.Context, callRouter *router.Router, resolver *recovery.Resolver, maxTransactionCount int, memoryBudget *budget.Budget) *Coordinator {
-	return &Coordinator{
+	c := &Coordinator{
 		context: context, router: callRouter, resolver: resolver, maxTransactionCount: maxTransactionCount, memoryBudget: memoryBudget,
 		transactions: map[kv.TransactionID]*transaction{}, rejectedSteps: map[string][]rejectedStep{}, writeGates: map[kv.GroupID]reportedGate{},
 	}
+	callRouter.OnSuccessors = c.reportToSuccessors
+	return c
 }
 
 // GetTimeout converts a timeout field, in which zero is defaultTimeout.

@@ -114,6 +114,18 @@ func (t *transaction) reportProgress(to awaitingGroup, push *wire.Push) {
 	}
 }
 
+// reportToSuccessors sends new leaseholders the commits of the locks that they inherit, while their elections run.
+// Each would otherwise ask for those before it accepts an add on the same key, which takes another round trip.
+func (c *Coordinator) reportToSuccessors(successors map[kv.GroupID]kv.NodeID) {
+	for _, t := range c.transactionOrder {
+		for _, group := range t.lockedGroups {
+			if node := successors[group]; node != 0 && !t.machine.IsReleased() {
+				t.reportProgress(awaitingGroup{node: node, group: group}, &wire.Push{})
+			}
+		}
+	}
+}
+
 func (t *transaction) reportCommit() {
 	for _, to := range t.awaitingGroups {
 		t.sendProgress(to, wire.Progress{IsCommitted: true, Timestamp: t.machine.GetTimestamp()})

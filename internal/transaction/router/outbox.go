@@ -57,7 +57,7 @@ func (r *Router) GetNextSendTime() time.Duration {
 
 // SendDueCalls sends the batch if it is due. Consecutive Prepares for a group share a message.
 func (r *Router) SendDueCalls() {
-	r.resendPreparesToSuccessors()
+	r.followSuccessors()
 	r.sendBulkCalls()
 	if len(r.queuedGroups) == 0 || r.context.Now < r.sendAt {
 		return

@@ -109,6 +109,9 @@ type route struct {
 
 // Router holds the outstanding calls of one event loop.
 type Router struct {
+	// OnSuccessors, if set, gets the nodes that are taking over leases. The map is valid only during the call.
+	OnSuccessors func(map[kv.GroupID]kv.NodeID)
+
 	context   *eventloop.Context
 	slots     []callSlot
 	freeSlots []uint32
@@ -128,8 +131,8 @@ type Router struct {
 	reportedGroups []kv.GroupID
 	// hasNewRoute is set if a leaseholder has changed since the last Tick, which then skips no call.
 	hasNewRoute bool
-	// hasAnnouncement is set if one has changed a route in this batch of events.
-	hasAnnouncement bool
+	// successors has the announcements that have changed a route in this batch of events.
+	successors map[kv.GroupID]kv.NodeID
 	// moved may include calls that have finished since.
 	moved []movedCall
 	// rerouteCount counts the reroutes of the batch that began at reroutedAt.
@@ -155,7 +158,7 @@ type Router struct {
 func New(context *eventloop.Context) *Router {
 	return &Router{
 		context: context, serial: context.Random.Uint32(), outages: map[kv.GroupID]*outage{}, confirmations: map[kv.GroupID][]wire.CallID{},
-		relayChecks: map[kv.GroupID]relayCheck{},
+		relayChecks: map[kv.GroupID]relayCheck{}, successors: map[kv.GroupID]kv.NodeID{},
 	}
 }
 

@@ -22,17 +22,20 @@ func isAnnouncement(id wire.CallID) bool { return id>>loopBits == announcementID
 func (r *Router) handleAnnouncement(group kv.GroupID, from, successor kv.NodeID) {
 	if r.getOrCreateRoute(group).leader == from && successor != 0 {
 		r.setRoute(group, successor, 0)
-		r.hasAnnouncement = true
+		r.successors[group] = successor
 	}
 }
 
-// resendPreparesToSuccessors scans the calls once for all announcements of a batch of events. The other calls
+// followSuccessors re-sends the Prepares, in one scan for all announcements of a batch of events. The other calls
 // hold no lock in another group, or may have state at the predecessor, which its redirect passes on.
-func (r *Router) resendPreparesToSuccessors() {
-	if !r.hasAnnouncement {
+func (r *Router) followSuccessors() {
+	if len(r.successors) == 0 {
 		return
 	}
-	r.hasAnnouncement = false
+	if r.OnSuccessors != nil {
+		r.OnSuccessors(r.successors)
+	}
+	clear(r.successors)
 	for index := range r.slots {
 		call := r.slots[index].call
 		if call == nil || call.target == 0 || call.isRelayed || call.TransferTime != 0 || call.target == r.getOrCreateRoute(call.Group).leader {
