@@ -28,7 +28,12 @@ func (l *Leaseholder) handlePrepare(prepare *wire.Prepare, caller eventloop.Call
 			if index := slices.IndexFunc(p.prepares, func(a acceptedPrepare) bool { return p.isPartOf(&a, prepare.Sequence, prepare.GetLocator()) }); index >= 0 {
 				l.Context.Metrics.Count(metrics.WriteReplayed)
 				p.prepares[index].isRepeated = true
-				l.respondAfterApply(response{caller: caller, message: &wire.PrepareResult{Status: wire.PrepareReplicated, LockTimestamp: p.prepares[index].lockTimestamp}})
+				result := &wire.PrepareResult{Status: wire.PrepareReplicated, LockTimestamp: p.prepares[index].lockTimestamp}
+				if p.unappliedLockCount == 0 {
+					l.Context.Respond(caller, result) // The first response could arrive as late.
+				} else {
+					l.respondAfterApply(response{caller: caller, message: result})
+				}
 				return
 			}
 		}
