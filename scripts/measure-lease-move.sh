@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints on one line how long a planned lease move delays transfers, in units of R. While `BINARY bench` loads 9 local nodes,
+# Prints on one line how long a planned lease move delays transfers, in units of R. While `BINARY bench` loads a local cluster,
 # internal/harness/leaseprobe moves one lease, or all leases of a node, every 400 ms, and times 90 transfers around each move.
 #
 #   move_ms, control_ms   the slowest of those transfers, with and without a move: the median over all moves
@@ -7,7 +7,7 @@
 #   p99, max              those of the benchmark, in ms
 #
 # A second line has the mean stages of the slowest transfers. It also accepts the binaries of earlier
-# commits. It needs Linux, Go, jq, and about 20 idle cores at the default rate.
+# commits. The default is 9 nodes, and --nodes changes that. It needs Linux, Go, jq, and about 20 idle cores at the default rate.
 set -euo pipefail
 
 if [[ $# -lt 2 || ($2 != group && $2 != node) ]]; then
@@ -31,8 +31,8 @@ bench_pid=$!
 count_commits() { "$binary" cluster status --directory "$directory/cluster" --json | jq '[.endpoints[].report.event_counts.transaction_committed] | add'; }
 while kill -0 "$bench_pid" && [[ $(count_commits) -lt 3000 ]]; do sleep 0.2; done
 sleep "$((warmup_seconds - 1))"
-# Nodes 4 and 5 are in one triple.
-probes=$("$directory/leaseprobe" --endpoints "$(list_endpoints 3,4)" --groups "$group_count" --duration "${duration_seconds}s")
+# Nodes 4 to 6 are a triple.
+probes=$("$directory/leaseprobe" --endpoints "$(list_endpoints 3,4,5)" --groups "$group_count" --duration "${duration_seconds}s")
 wait "$bench_pid"
 
 tail -n 1 "$directory/report" | jq --raw-output --argjson probes "$probes" '

@@ -22,6 +22,7 @@ func isAnnouncement(id wire.CallID) bool { return id>>loopBits == announcementID
 func (r *Router) handleAnnouncement(group kv.GroupID, from, successor kv.NodeID) {
 	if r.getOrCreateRoute(group).leader == from && successor != 0 {
 		r.setRoute(group, successor, 0)
+		r.recordResponse(successor) // The sender has just heard from it, so no commit needs to confirm the route.
 		r.successors[group] = successor
 	}
 }
