@@ -163,7 +163,7 @@ func (r *Replica) tick() bool {
 	// A leader asks too: if all its peers have left the group, nobody deposes it.
 	needsTick := r.tickRemoval()
 	r.releaseQueuedRequests()
-	needsTick = !r.successorQueue.isEmpty() || needsTick
+	needsTick = !r.isQueueEmpty() || needsTick
 	needsTick = r.tickLogOnly() || needsTick
 	needsTick = r.tickRowGaps() || needsTick
 	needsTick = r.tickResynchronization() || needsTick

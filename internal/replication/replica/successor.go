@@ -15,12 +15,12 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
 
-// During the election of a lease transfer, the other replicas redirect requests to its target, which queues them until it
-// serves. So they travel while the election runs, and no router waits for a probe. A queued request is
-// handled as if the network had delayed it, and a redirect is only a hint, so the protocol is unaffected.
+// A leaseholder that starts a transfer announces the target to its coordinators, and the replicas redirect other callers there.
+// The target queues the requests until it serves. So they travel while the election runs, and no router waits for a probe. A
+// queued message is handled as if the network had delayed it, and a route is only a hint, so the protocol is unaffected.
 
 const (
-	// successorTimeout ends both if the election takes longer. Routers then keep new commits from taking locks in other groups.
+	// successorTimeout ends the queue and the redirects if the election takes longer. Routers then keep new commits from taking locks in other groups.
 	successorTimeout = probeInterval
 	// maxQueuedRequestCount counts a batch of Prepares as one request.
 	maxQueuedRequestCount  = 4096
@@ -49,7 +49,7 @@ type successorQueue struct {
 	queuedProgress []wire.Progress
 }
 
-func (q *successorQueue) isEmpty() bool {
+func (q *successorQueue) isQueueEmpty() bool {
 	return len(q.queuedRequests) == 0 && len(q.queuedProgress) == 0
 }
 
@@ -116,7 +116,7 @@ func (r *Replica) queueRequest(envelope *wire.Envelope) bool {
 
 // releaseQueuedRequests serves or redirects the queued requests, unless the election is still in progress.
 func (r *Replica) releaseQueuedRequests() {
-	if r.successorQueue.isEmpty() || (r.isAboutToServe() && !r.isServing()) {
+	if r.isQueueEmpty() || (r.isAboutToServe() && !r.isServing()) {
 		return
 	}
 	queued, progress, currentDelivery := r.queuedRequests, r.queuedProgress, r.context.Delivery
