@@ -66,6 +66,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Keeping a node within its memory](storage/memory-bound.md)
 - [Middle tiers and partitions](storage/middle-tiers-and-partitions.md)
 - [Compressing log entries, and writing table blocks without Pebble](storage/own-compression-paths.md)
+- [Packing the commands of a log entry](storage/packed-entries.md)
 - [Which reads still ran on the event loop](storage/preloads-of-a-large-store.md)
 - [From a restart to full speed](storage/restart-of-a-large-store.md)
 - [Constant background work: rolling merges in two tiers](storage/rolling-merges.md)

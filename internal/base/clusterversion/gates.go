@@ -16,6 +16,9 @@ const HistoryTimes Gate = 2
 // DisputedRows lets verification record the rows that differ between replicas, and leaseholders refuse the requests for them.
 const DisputedRows Gate = 2
 
+// PackedEntries lets a log entry code the fields of its commands as differences from earlier ones.
+const PackedEntries Gate = 2
+
 // Rehearsal is the gate of a version that no release supports. Tests upgrade to it, so that
 // the procedure is exercised before a release depends on it.
 const Rehearsal = Gate(Latest + 1)

@@ -65,7 +65,13 @@ func (w *Write) IsInsertion() bool {
 
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Codec) {
-	var tag uint8
+	tag := w.CodeTag(c)
+	c.Bytes(&w.Key)
+	w.CodeOperands(c, tag)
+}
+
+// CodeTag codes what precedes the Key. Decoding clears all other fields.
+func (w *Write) CodeTag(c *codec.Codec) (tag uint8) {
 	if c.IsDecoding() {
 		c.Byte(&tag)
 		*w = Write{}
@@ -77,7 +83,11 @@ func (w *Write) Code(c *codec.Codec) {
 		}
 		c.Byte(&tag)
 	}
-	c.Bytes(&w.Key)
+	return tag
+}
+
+// CodeOperands codes what follows the Key. tag is the result of CodeTag.
+func (w *Write) CodeOperands(c *codec.Codec, tag uint8) {
 	switch w.Effect {
 	case EffectPut:
 		c.Bytes(&w.Value)

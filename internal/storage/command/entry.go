@@ -14,17 +14,21 @@ const (
 	maxEntryFormatVersion = initialEntryFormat + uint8(clusterversion.Rehearsal) - uint8(clusterversion.Initial)
 )
 
-// compressedFlag is added to the version of an entry whose commands are compressed.
-const compressedFlag = 0x80
+// These flags are added to the version of an entry. With both, the packed commands are compressed.
+const (
+	compressedFlag = 0x80
+	packedFlag     = 0x40
+	entryFlags     = compressedFlag | packedFlag
+)
 
 // An entry is its format version, a threshold and then commands. The threshold
 // is the leader's clock after it evaluated the commands: a transaction whose
 // deadline is below it cannot write in any later entry.
 type entryHeader struct {
 	// version is set by decoding.
-	version      uint8
-	isCompressed bool
-	threshold    hlc.Timestamp
+	version                uint8
+	isCompressed, isPacked bool
+	threshold              hlc.Timestamp
 }
 
 const entryHeaderBytes = 1 + 8
@@ -34,11 +38,14 @@ func (h *entryHeader) code(c *codec.Codec) {
 	if h.isCompressed {
 		version |= compressedFlag
 	}
-	c.Byte(&version)
-	if h.isCompressed, version = version&compressedFlag != 0, version&^compressedFlag; version < minEntryFormatVersion || version > maxEntryFormatVersion {
-		c.Fail("log entry has version=%d, expected %d to %d", version, minEntryFormatVersion, maxEntryFormatVersion)
+	if h.isPacked {
+		version |= packedFlag
 	}
-	h.version = version
+	c.Byte(&version)
+	h.isCompressed, h.isPacked, h.version = version&compressedFlag != 0, version&packedFlag != 0, version&^entryFlags
+	if h.version < minEntryFormatVersion || h.version > maxEntryFormatVersion {
+		c.Fail("log entry has version=%d, expected %d to %d", h.version, minEntryFormatVersion, maxEntryFormatVersion)
+	}
 	codec.Fixed(c, &h.threshold)
 }
 
@@ -57,6 +64,8 @@ type EntryBuilder struct {
 	Version      *clusterversion.Version
 	encoder      codec.Codec
 	commandCount int
+	// skippedBytes is the size of the further entries that are not compressed, because the last attempt saved too little.
+	skippedBytes int
 }
 
 // AddCommand encodes command at once, so the caller may reuse it.
@@ -93,16 +102,13 @@ func (b *EntryBuilder) Finish(threshold hlc.Timestamp) []byte {
 		b.writeHeader(entryHeader{threshold: threshold})
 		return b.encoder.Buffer()
 	}
-	data, compressedBytes := b.encoder.Buffer(), 0
+	data, header := b.encoder.Buffer(), entryHeader{threshold: threshold}
 	// A restart calls FindFreeze for every entry, which thus needs no decompression.
 	commands := data[entryHeaderBytes:]
 	if _, first := SplitVersion(commands); Kind(first[0]) != KindFreeze {
-		compressedBytes = compressCommands(commands)
+		data = data[:entryHeaderBytes+b.compressCommands(&header, commands)]
 	}
-	if compressedBytes > 0 {
-		data = data[:entryHeaderBytes+compressedBytes]
-	}
-	b.writeHeader(entryHeader{isCompressed: compressedBytes > 0, threshold: threshold})
+	b.writeHeader(header)
 	b.commandCount = 0
 	return data
 }
@@ -128,20 +134,40 @@ type Decoder struct {
 	update  UpdateDirectory
 }
 
-// EntryDecoder reuses its buffer for compressed entries. The zero value is ready.
-type EntryDecoder struct{ buffer []byte }
+// EntryDecoder reuses its buffers for compressed and packed entries. The zero value is ready.
+type EntryDecoder struct {
+	decompressed []byte
+	packer       packer
+	unpacked     codec.Codec
+}
 
 // DecodeEntry returns the threshold of an entry and its encoded commands, which are valid
 // while entry is, and until the next call.
 func (d *EntryDecoder) DecodeEntry(entry []byte) (threshold hlc.Timestamp, commands []byte, err error) {
 	var header entryHeader
 	c := codec.MakeDecoder(entry)
-	if header.code(&c); !header.isCompressed || c.Err() != nil {
-		return header.threshold, c.Buffer(), c.Err()
+	if header.code(&c); c.Err() != nil {
+		return 0, nil, c.Err()
 	}
-	invariants.PoisonBytes(d.buffer)
-	d.buffer, err = decompressCommands(d.buffer, c.Buffer())
-	return header.threshold, d.buffer, err
+	commands = c.Buffer()
+	maxCommandBytes := min(maxCompressionRatio*len(commands), maxCompressedCommandBytes)
+	if header.isCompressed {
+		invariants.PoisonBytes(d.decompressed)
+		if d.decompressed, err = decompressCommands(d.decompressed, commands, maxCommandBytes); err != nil {
+			return 0, nil, err
+		}
+		commands = d.decompressed
+	}
+	if header.isPacked {
+		invariants.PoisonBytes(d.unpacked.Buffer())
+		d.unpacked.Reset(d.unpacked.Buffer()[:0])
+		d.unpacked.SetClusterVersion(GetEntryVersion(entry))
+		if err := d.packer.unpackCommands(&d.unpacked, commands, header.threshold, maxCommandBytes); err != nil {
+			return 0, nil, err
+		}
+		commands = d.unpacked.Buffer()
+	}
+	return header.threshold, commands, nil
 }
 
 // DecodeCommand returns the first command in data and its size.

@@ -55,7 +55,7 @@ func FindFreeze(entry []byte) *Freeze {
 	c := codec.MakeDecoder(entry)
 	header.code(&c)
 	_, commands := SplitVersion(c.Buffer())
-	if header.isCompressed || len(commands) == 0 || Kind(commands[0]) != KindFreeze {
+	if header.isCompressed || header.isPacked || len(commands) == 0 || Kind(commands[0]) != KindFreeze {
 		return nil
 	}
 	freeze, byteCount, err := new(Decoder).DecodeCommand(c.Buffer())

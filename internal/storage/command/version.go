@@ -29,6 +29,6 @@ func SplitVersion(encoded []byte) (version clusterversion.Version, remainder []b
 
 // GetEntryVersion returns the cluster version of a valid entry, which is at or above those of its commands.
 func GetEntryVersion(entry []byte) clusterversion.Version {
-	format := max(entry[0]&^compressedFlag, initialEntryFormat)
+	format := max(entry[0]&^entryFlags, initialEntryFormat)
 	return clusterversion.Initial + clusterversion.Version(format-initialEntryFormat)
 }
