@@ -1,6 +1,9 @@
 package codec
 
 import (
+	"encoding/binary"
+	"math/bits"
+
 	"github.com/lemonfield-pay/parakv/internal/base/int128"
 )
 
@@ -10,6 +13,17 @@ const widePrefix = "\x80\x00"
 
 // MaxWideBytes is the longest encoding of an int128.Int.
 const MaxWideBytes = len(widePrefix) + 16
+
+// CountWideBytes returns the size of the field of WideInt or WideBound that starts encoded, which has at least MaxWideBytes.
+func CountWideBytes(encoded []byte) int {
+	if string(encoded[:len(widePrefix)]) == widePrefix {
+		return MaxWideBytes
+	}
+	if lastBytes := ^binary.LittleEndian.Uint64(encoded) & continuationBits; lastBytes != 0 {
+		return bits.TrailingZeros64(lastBytes)/8 + 1
+	}
+	return wordBytes + 1 + int(encoded[wordBytes]>>7)
+}
 
 // WideInt is Int for 128 bits.
 func (c *Codec) WideInt(field *int128.Int) {

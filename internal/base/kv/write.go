@@ -63,19 +63,18 @@ func (w *Write) IsInsertion() bool {
 	return w.Effect == EffectPut && (w.Requires&RequireAbsent != 0 || w.Requires&RequireVersion != 0 && w.ReadVersion == 0)
 }
 
-// Code implements codec.Value.
-func (w *Write) Code(c *codec.Codec) {
-	tag := w.CodeTag(c)
-	c.Bytes(&w.Key)
-	w.CodeOperands(c, tag)
+// SplitWriteTag decodes the first byte of an encoded Write.
+func SplitWriteTag(tag uint8) (effect Effect, requires Requirement, hasOriginalTimestamp bool) {
+	return Effect(tag & (1<<effectBits - 1)), Requirement(tag &^ originalTimestampFlag >> effectBits), tag&originalTimestampFlag != 0
 }
 
-// CodeTag codes what precedes the Key. Decoding clears all other fields.
-func (w *Write) CodeTag(c *codec.Codec) (tag uint8) {
+// Code implements codec.Value.
+func (w *Write) Code(c *codec.Codec) {
+	var tag uint8
 	if c.IsDecoding() {
 		c.Byte(&tag)
 		*w = Write{}
-		w.Effect, w.Requires = Effect(tag&(1<<effectBits-1)), Requirement(tag&^originalTimestampFlag>>effectBits)
+		w.Effect, w.Requires, _ = SplitWriteTag(tag)
 	} else {
 		tag = uint8(w.Effect) | uint8(w.Requires)<<effectBits
 		if w.OriginalTimestamp != 0 {
@@ -83,11 +82,7 @@ func (w *Write) CodeTag(c *codec.Codec) (tag uint8) {
 		}
 		c.Byte(&tag)
 	}
-	return tag
-}
-
-// CodeOperands codes what follows the Key. tag is the result of CodeTag.
-func (w *Write) CodeOperands(c *codec.Codec, tag uint8) {
+	c.Bytes(&w.Key)
 	switch w.Effect {
 	case EffectPut:
 		c.Bytes(&w.Value)

@@ -10,6 +10,7 @@ import (
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
 	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -86,9 +87,20 @@ func TestEarlierDataDirectoriesOpenWhole(t *testing.T) {
 					index, status.ClusterId, status.NodeId, snapshotCount, expected.ClusterID, expected.NodeIDs[index])
 			}
 		}
+		placement := cluster.Pool.NewPlacement(nodes.Endpoints)
+		status, err := placement.GetUpgradeStatus(t.Context())
+		if expectedVersion := max(expected.ClusterVersion, 1); err != nil || status.ActiveVersion != expectedVersion {
+			t.Fatalf("status=%v error=%v, expected active_version=%d", status, err, expectedVersion)
+		}
 		// Only a leaseholder reads its store, so each node is stopped in turn. Every
-		// write then also needs both other nodes.
+		// write then also needs both other nodes. The last turn runs at the latest cluster version.
 		for index := range nodes.Endpoints {
+			if index == len(nodes.Endpoints)-1 {
+				status, err := placement.FinalizeUpgrade(t.Context())
+				if err != nil || status.ActiveVersion != uint32(clusterversion.Latest) {
+					t.Fatalf("status=%v error=%v, expected active_version=%d", status, err, clusterversion.Latest)
+				}
+			}
 			testcheck.RequireNoError(t, nodes.StopNode(index))
 			checkRows(t, cluster.DB, expected.Rows)
 			var operations []client.Operation

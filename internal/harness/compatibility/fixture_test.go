@@ -43,6 +43,8 @@ const (
 // expectedState is the content of expectedName.
 type expectedState struct {
 	ClusterID uint64 `json:"cluster_id,string"`
+	// ClusterVersion is zero in the fixtures of version 1.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	// NodeIDs are in the order of the data directories.
 	NodeIDs []uint32 `json:"node_ids"`
 	// Rows are in key order.

@@ -19,6 +19,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/admin/backup"
 	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
@@ -78,6 +79,15 @@ func (w *fixtureWriter) writeLedger(table string) {
 	w.putRows(map[string][]byte{getKey(accountCount): nil, getKey(accountCount + 1): {}, table + "\x00\xff": []byte("\x00\xff" + strings.Repeat("v", 600))})
 }
 
+// writeSimilarRows writes an entry that both packing and compression shorten.
+func (w *fixtureWriter) writeSimilarRows() {
+	values := map[string][]byte{}
+	for number := range 16 {
+		values[fmt.Sprintf("compressed/and/packed/%02d", number)] = []byte(strings.Repeat("row", 25))
+	}
+	w.putRows(values)
+}
+
 // forceCheckpoint fills the logs, so that the earlier rows are in tables.
 func (w *fixtureWriter) forceCheckpoint() {
 	before := listStatuses(w.t, w.cluster.Client.Endpoints)
@@ -111,7 +121,7 @@ func writeFixture(t *testing.T, fixture string) {
 	const fixtureRetention = 50 * 365 * 24 * time.Hour
 	nodes := startFixtureCluster(t, directory, servertest.Options{RangeCount: 6, OutcomeRetention: fixtureRetention})
 	w := &fixtureWriter{t: t, cluster: connectToNodes(t, nodes.Endpoints), rows: map[string]expectedRow{}}
-	w.ClusterID = w.cluster.ID
+	w.ClusterID, w.ClusterVersion = w.cluster.ID, uint32(clusterversion.Latest)
 	for _, status := range listStatuses(t, w.cluster.Client.Endpoints) {
 		w.NodeIDs = append(w.NodeIDs, status.NodeId)
 	}
@@ -137,6 +147,7 @@ func writeFixture(t *testing.T, fixture string) {
 	testcheck.RequireNoError(t, err)
 	delete(w.rows, "purged")
 	w.putRows(map[string][]byte{"compressed": []byte(strings.Repeat("entry", 1800))})
+	w.writeSimilarRows()
 	testcheck.RequireNoError(t, os.RemoveAll(fixture))
 	_, err = backup.Create(t.Context(), w.cluster, objectstore.Directory(filepath.Join(fixture, backupName)), backup.CreateOptions{})
 	testcheck.RequireNoError(t, err)
@@ -157,6 +168,22 @@ func writeFixture(t *testing.T, fixture string) {
 	testcheck.RequireNoError(t, archive.AddFS(os.DirFS(directory)))
 	testcheck.RequireNoError(t, archive.Close())
 	testcheck.RequireNoError(t, file.Close())
+	requireEntryEncodings(t, fixture)
+}
+
+// requireEntryEncodings requires that a start on the fixture decodes entries that are packed, compressed, and both.
+func requireEntryEncodings(t *testing.T, fixture string) {
+	const packedFlag, compressedFlag = 0x40, 0x80
+	counts := map[byte]int{}
+	dataDirectory := filepath.Join(extractArchive(t, filepath.Join(fixture, archiveName)), "node-1")
+	visitLoggedEntries(t, dataDirectory, func(entry, _ []byte, isApplied bool) {
+		if !isApplied {
+			counts[entry[0]&(packedFlag|compressedFlag)]++
+		}
+	})
+	if min(counts[packedFlag], counts[compressedFlag], counts[packedFlag|compressedFlag]) == 0 {
+		t.Errorf("unapplied entries by flags: %#v, expected some with each of 0x40, 0x80 and 0xc0", counts)
+	}
 }
 
 // regenerateFixture obeys the flag once, before the first test reads testdata.

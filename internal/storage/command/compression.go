@@ -30,8 +30,8 @@ const (
 
 // compressor is the memory that one call of compressCommands needs.
 type compressor struct {
-	packer        packer
-	packed, block []byte
+	packer packer
+	block  []byte
 }
 
 // compressors is shared, because a node may have thousands of EntryBuilders.
@@ -47,10 +47,9 @@ func (b *EntryBuilder) compressCommands(header *entryHeader, commands []byte) (b
 	defer compressors.Put(w)
 	shortest := commands
 	if canPack {
-		var err error // Apply reports a malformed command.
-		w.packed, err = w.packer.packCommands(w.packed[:0], commands, b.encoder.GetClusterVersion(), header.threshold)
-		if header.isPacked = err == nil && isWorthDecoding(w.packed, commands); header.isPacked {
-			shortest = w.packed
+		packed := w.packer.packCommands(commands, getMaxShortenedBytes(commands), b.encoder.GetClusterVersion(), header.threshold)
+		if packed != nil {
+			header.isPacked, shortest = true, packed
 		}
 	}
 	minBytes := (len(commands) + maxCompressionRatio - 1) / maxCompressionRatio
@@ -60,7 +59,8 @@ func (b *EntryBuilder) compressCommands(header *entryHeader, commands []byte) (b
 		b.skippedBytes -= len(shortest)
 	default:
 		block := s2.Encode(w.block, shortest)
-		if header.isCompressed = isWorthDecoding(block, shortest); header.isCompressed {
+		header.isCompressed = len(block) <= getMaxShortenedBytes(shortest)
+		if header.isCompressed {
 			b.skippedBytes, shortest = 0, append(binary.AppendUvarint(commands[:0], uint64(len(block))), block...)
 		} else {
 			b.skippedBytes = skippedBytesFactor * len(shortest)
@@ -74,9 +74,8 @@ func (b *EntryBuilder) compressCommands(header *entryHeader, commands []byte) (b
 	return byteCount
 }
 
-func isWorthDecoding(encoded, original []byte) bool {
-	return len(encoded) <= len(original)-len(original)/minSavedDivisor
-}
+// getMaxShortenedBytes returns the largest result for which a step is worth its decoding.
+func getMaxShortenedBytes(input []byte) int { return len(input) - len(input)/minSavedDivisor }
 
 // decompressCommands overwrites buffer, if that has the capacity.
 func decompressCommands(buffer, compressed []byte, maxCommandBytes int) ([]byte, error) {

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"fmt"
+
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -138,7 +140,6 @@ type Decoder struct {
 type EntryDecoder struct {
 	decompressed []byte
 	packer       packer
-	unpacked     codec.Codec
 }
 
 // DecodeEntry returns the threshold of an entry and its encoded commands, which are valid
@@ -159,13 +160,10 @@ func (d *EntryDecoder) DecodeEntry(entry []byte) (threshold hlc.Timestamp, comma
 		commands = d.decompressed
 	}
 	if header.isPacked {
-		invariants.PoisonBytes(d.unpacked.Buffer())
-		d.unpacked.Reset(d.unpacked.Buffer()[:0])
-		d.unpacked.SetClusterVersion(GetEntryVersion(entry))
-		if err := d.packer.unpackCommands(&d.unpacked, commands, header.threshold, maxCommandBytes); err != nil {
-			return 0, nil, err
+		invariants.PoisonBytes(d.packer.output)
+		if commands = d.packer.unpackCommands(commands, maxCommandBytes, GetEntryVersion(entry), header.threshold); commands == nil {
+			return 0, nil, fmt.Errorf("%w: packed commands are invalid or exceed max_command_bytes=%d", codec.ErrMalformed, maxCommandBytes)
 		}
-		commands = d.unpacked.Buffer()
 	}
 	return header.threshold, commands, nil
 }

@@ -151,22 +151,17 @@ func (m *Prepare) getFlags() (flags uint8) {
 	return flags
 }
 
-// applyFlags sets the fields that decoded flags determine, and clears the optional ones.
-func (m *Prepare) applyFlags(flags uint8) {
-	m.ReadSpans, m.ReadTimestamp, m.OneEntry, m.Generation = m.ReadSpans[:0], 0, flags&flagOneEntry != 0, 0
-	m.DeletionCause = 0
-	if m.IsUnstaged = flags&flagUnstaged != 0; flags&flagStaging == 0 {
-		m.Staging = nil
-	} else if m.Staging == nil {
-		m.Staging = new(Record)
-	}
-}
-
 // Code reuses a decoded Prepare's slices, and its Staging unless that is nil.
 func (m *Prepare) Code(c *codec.Codec) {
 	flags := m.getFlags()
 	if c.Byte(&flags); c.IsDecoding() {
-		m.applyFlags(flags)
+		m.ReadSpans, m.ReadTimestamp, m.OneEntry, m.Generation = m.ReadSpans[:0], 0, flags&flagOneEntry != 0, 0
+		m.DeletionCause = 0
+		if m.IsUnstaged = flags&flagUnstaged != 0; flags&flagStaging == 0 {
+			m.Staging = nil
+		} else if m.Staging == nil {
+			m.Staging = new(Record)
+		}
 	}
 	c.CodeRehearsalField()
 	m.Transaction.Code(c)

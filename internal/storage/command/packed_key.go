@@ -1,11 +1,6 @@
 package command
 
-import (
-	"encoding/binary"
-	"slices"
-
-	"github.com/lemonfield-pay/parakv/internal/base/codec"
-)
+import "math/bits"
 
 // A packed key starts with a varint: twice its length, plus 1 if it shares bytes with its reference key.
 // If not, its bytes follow. Otherwise tokens follow until the key is complete. A token's high half counts
@@ -18,102 +13,138 @@ const (
 	keyLengthClasses  = 16
 )
 
-// keyPacker codes the keys of one entry. The reference of a key is the last one of the same length, which
-// probably has the same layout. Without one it is the previous key, which may have the same prefix.
-type keyPacker struct {
-	previous []byte
+// keyLocation is a key in the unpacked commands.
+type keyLocation struct{ start, length int32 }
+
+// keyReferences has the earlier keys of an entry.
+type keyReferences struct {
+	previous keyLocation
 	// byLength is indexed by the length modulo keyLengthClasses.
-	byLength [keyLengthClasses][]byte
-	// decoded backs the keys that are not literal, up to maxDecodedBytes.
-	decoded         []byte
-	maxDecodedBytes int
+	byLength [keyLengthClasses]keyLocation
 }
 
-func (p *keyPacker) getReference(keyBytes int) []byte {
-	if candidate := p.byLength[uint(keyBytes)%keyLengthClasses]; len(candidate) == keyBytes {
-		return candidate
+// addKey returns the reference of a key: the last key of the same length, which probably
+// has the same layout, or else the previous key, which may have the same prefix.
+func (r *keyReferences) addKey(start, length int) (referenceStart, comparableBytes int) {
+	added, slot := keyLocation{int32(start), int32(length)}, &r.byLength[uint(length)%keyLengthClasses]
+	reference := *slot
+	if reference.length != added.length {
+		reference = r.previous
 	}
-	return p.previous
+	r.previous, *slot = added, added
+	return int(reference.start), min(int(reference.length), length)
 }
 
-func (p *keyPacker) codeKey(c *codec.Codec, key *[]byte) {
-	if c.IsDecoding() {
-		*key = p.decodeKey(c)
+func (p *packer) convertKey() {
+	if p.isUnpacking {
+		p.unpackKey()
 	} else {
-		c.Reset(appendPackedKey(c.Buffer(), *key, p.getReference(len(*key))))
+		p.packKey()
 	}
-	p.previous, p.byLength[uint(len(*key))%keyLengthClasses] = *key, *key
 }
 
-func appendPackedKey(buffer, key, reference []byte) []byte {
-	reference = reference[:min(len(reference), len(key))]
-	nextMatch := findMatch(key, reference, 0)
-	if nextMatch == len(key) {
-		return append(binary.AppendUvarint(buffer, uint64(len(key))<<1), key...)
+func (p *packer) packKey() {
+	length := p.readVarint()
+	if !p.checkBounds() || length > uint64(p.inputEnd-p.inputOffset) {
+		p.markFailed()
+		return
 	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(key))<<1|1)
-	for offset := 0; offset < len(key); {
-		start := offset
-		for end := min(offset+maxMatchBytes, len(reference)); offset < end && key[offset] == reference[offset]; {
-			offset++
-		}
-		if nextMatch < offset {
-			nextMatch = findMatch(key, reference, offset)
-		}
-		token := byte(offset-start) << tokenBits
-		if nextMatch == len(key) {
-			return append(append(buffer, token|remainingLiterals), key[offset:]...)
-		}
-		literalBytes := min(nextMatch-offset, remainingLiterals-1)
-		buffer = append(append(buffer, token|byte(literalBytes)), key[offset:offset+literalBytes]...)
-		offset += literalBytes
+	keyBytes := int(length)
+	referenceStart, comparableBytes := p.previous.keys.addKey(p.inputOffset, keyBytes)
+	key, reference := p.input[p.inputOffset:], p.input[referenceStart:]
+	nextMatch := findMatch(key, reference, 0, comparableBytes)
+	if nextMatch < 0 {
+		p.writeVarint(length << 1)
+		p.copyBytes(length)
+		return
 	}
-	return buffer
-}
-
-// findMatch returns the first index from offset on at which two bytes of key equal those
-// of reference, or len(key). A single byte would save no more than its token costs.
-func findMatch(key, reference []byte, offset int) int {
-	for ; offset+1 < len(reference); offset++ {
-		if binary.LittleEndian.Uint16(key[offset:]) == binary.LittleEndian.Uint16(reference[offset:]) {
-			return offset
-		}
-	}
-	return len(key)
-}
-
-func (p *keyPacker) decodeKey(c *codec.Codec) []byte {
-	var header uint32
-	codec.Uint(c, &header)
-	keyBytes := int(header >> 1)
-	if keyBytes > p.maxDecodedBytes-len(p.decoded) {
-		c.Fail("key_bytes=%d exceeds remaining_bytes=%d", keyBytes, p.maxDecodedBytes-len(p.decoded))
-		return nil
-	}
-	if header&1 == 0 {
-		return c.Block(keyBytes)
-	}
-	// Earlier keys keep the old array if this one grows.
-	p.decoded = slices.Grow(p.decoded, keyBytes)[:len(p.decoded)+keyBytes]
-	key, input := p.decoded[len(p.decoded)-keyBytes:], c.Buffer()
-	referenceBytes := copy(key, p.getReference(keyBytes))
+	p.writeVarint(length<<1 | 1)
 	for offset := 0; offset < keyBytes; {
-		if len(input) == 0 {
-			c.Fail("a packed key ends at offset=%d of key_bytes=%d", offset, keyBytes)
-			return nil
-		}
-		matchBytes, literalBytes := int(input[0]>>tokenBits), int(input[0]&remainingLiterals)
+		matchBytes := max(min(countEqualBytes(key, reference, offset), maxMatchBytes, comparableBytes-offset), 0)
 		offset += matchBytes
-		if literalBytes == remainingLiterals {
+		if nextMatch < offset {
+			nextMatch = findMatch(key, reference, offset, comparableBytes)
+		}
+		literalBytes := nextMatch - offset
+		if nextMatch < 0 {
 			literalBytes = keyBytes - offset
 		}
-		if (matchBytes > 0 && offset > referenceBytes) || literalBytes > min(keyBytes-offset, len(input)-1) {
-			c.Fail("token=%#x exceeds its reference, its input or key_bytes=%d", input[0], keyBytes)
-			return nil
+		if nextMatch < 0 && literalBytes >= remainingLiterals {
+			p.writeByte(uint8(matchBytes<<tokenBits | remainingLiterals))
+			p.inputOffset += offset
+			p.copyBytes(uint64(literalBytes))
+			return
 		}
-		offset += copy(key[offset:], input[1:1+literalBytes])
-		input = input[1+literalBytes:]
+		literalBytes = min(literalBytes, remainingLiterals-1)
+		p.writeByte(uint8(matchBytes<<tokenBits | literalBytes))
+		copyBlock(p.output, p.outputOffset, key, offset)
+		p.outputOffset += literalBytes
+		offset += literalBytes
+		if !p.checkBounds() {
+			return
+		}
 	}
-	c.Block(len(c.Buffer()) - len(input))
-	return key
+	p.inputOffset += keyBytes
+}
+
+// countEqualBytes compares up to two words from offset on.
+func countEqualBytes(key, reference []byte, offset int) int {
+	equalBits := bits.TrailingZeros64(loadWord(key, offset) ^ loadWord(reference, offset))
+	if equalBits == 64 {
+		equalBits += bits.TrailingZeros64(loadWord(key, offset+wordBytes) ^ loadWord(reference, offset+wordBytes))
+	}
+	return equalBits / 8
+}
+
+// findMatch returns the first index from offset on at which two bytes below end are equal
+// in key and reference, or -1. A single byte would save no more than its token costs.
+func findMatch(key, reference []byte, offset, end int) int {
+	const lowBits = 0x7f7f7f7f7f7f7f7f
+	for ; offset+1 < end; offset += wordBytes - 1 {
+		difference := loadWord(key, offset) ^ loadWord(reference, offset)
+		equalBytes := ^(difference&lowBits + lowBits | difference | lowBits)
+		if equalPairs := equalBytes & (equalBytes >> 8); equalPairs != 0 {
+			if index := offset + bits.TrailingZeros64(equalPairs)/8; index+1 < end {
+				return index
+			}
+			break
+		}
+	}
+	return -1
+}
+
+func (p *packer) unpackKey() {
+	header := p.readVarint()
+	p.writeVarint(header >> 1)
+	if !p.hasSpace(header >> 1) {
+		return
+	}
+	keyStart, keyBytes := p.outputOffset, int(header>>1)
+	referenceStart, comparableBytes := p.previous.keys.addKey(keyStart, keyBytes)
+	if header&1 == 0 {
+		p.copyBytes(header >> 1)
+		return
+	}
+	input, output, inputOffset, offset := p.input, p.output, p.inputOffset, 0
+	for offset < keyBytes && inputOffset < p.inputEnd {
+		matchBytes, literalBytes := int(input[inputOffset]>>tokenBits), int(input[inputOffset]&remainingLiterals)
+		inputOffset++
+		if matchBytes > max(comparableBytes-offset, 0) {
+			break
+		}
+		copyBlock(output, keyStart+offset, output, referenceStart+offset)
+		offset += matchBytes
+		if literalBytes == remainingLiterals {
+			p.inputOffset, p.outputOffset = inputOffset, keyStart+offset
+			p.copyBytes(uint64(keyBytes - offset))
+			return
+		}
+		copyBlock(output, keyStart+offset, input, inputOffset)
+		inputOffset += literalBytes
+		offset += literalBytes
+	}
+	p.inputOffset, p.outputOffset = inputOffset, keyStart+keyBytes
+	if offset != keyBytes {
+		p.markFailed()
+	}
 }

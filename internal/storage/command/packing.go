@@ -7,212 +7,249 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
 
-// Packing codes each field of a command as its difference from an earlier one in the same entry
-// (journal/storage/packed-entries.md). Unpacking restores the commands as Encode returns them. A group keeps
-// those beyond their entry, so no state depends on this format, and an entry depends on nothing but itself.
+// Packing replaces fields of encoded commands by their differences from earlier fields of the same entry, and unpacking
+// restores the same bytes (journal/storage/packed-entries.md). A group keeps only unpacked commands, so no state
+// depends on this format, and an entry depends on nothing but itself.
+//
+// The methods convert... visit the fields of a command in the order of its Code method, and work in both directions.
 
-// A packed command starts with a varint. If that is even, it is one of these kinds and the flags below.
+// A packed command starts with a header byte, which replaces its version and its Kind.
 const (
 	// packedPadding ends the commands.
-	packedPadding = iota << 1
-	// packedVerbatim is followed by an encoded command and its length.
-	packedVerbatim
-	packedResolve
-	packedDecide
-	packedCleanup
-	packedKindMask = 7 << 1
+	packedPadding = 0
+	// packedVerbatim is followed by the length of an encoded command, and that command.
+	packedVerbatim = 4
+	packedCleanup  = 8
+
+	// The other bits of these headers are the flags below.
+	packedLock     = 1
+	packedResolve  = 2
+	packedDecide   = 3
+	packedKindMask = 3
 )
 
-// The flags of a Resolve or a Decide.
+// Each flag of a header is set if its field differs from the prediction, and is therefore present.
 const (
-	packedIsCommit = 1 << (4 + iota)
-	packedIsRecovery
-	// packedHasSuffix is set for a Resolve with another Generation than the previous one, and for a Decide with a Record.
-	packedHasSuffix
+	hasGeneration = 1 << (2 + iota)
+	hasLockFlags
+	hasIncarnation
+	hasWriteCount
+	hasBaseCount
 )
 
-// packer converts the commands of one entry at a time, in either direction.
-type packer struct {
-	// packed is the encoder or the decoder of the packed commands.
-	packed codec.Codec
-	// decoder holds the command that is being converted.
-	decoder Decoder
-	keys    keyPacker
-	previousFields
-}
+// A Resolve and a Decide have these flags beside hasGeneration.
+const (
+	hasCommitTimestamp = 1 << (3 + iota)
+	hasRecord
+	hasIsRecovery
+)
 
-// previousFields has the last value of each field in the entry, which predicts the next one.
-type previousFields struct {
-	// Locks are of later transactions than the other commands, so each class has its deadline.
+// predictions has the last value of each field in the entry.
+type predictions struct {
+	// Locks are of later transactions than the other commands, so each class has its own deadline.
 	lockDeadline, outcomeDeadline hlc.Timestamp
 	lockTimestamp                 hlc.Timestamp
 	// These are the distances from a deadline down to the priority and to the commit timestamp.
-	priorityDistance, commitDistance hlc.Timestamp
-	incarnation                      uint32
-	generation                       kv.HandoverID
+	priorityDistance, commitDistance   hlc.Timestamp
+	lockFlags, incarnation, generation uint64
+	keys                               keyReferences
 }
 
-func (p *packer) startEntry(packed codec.Codec, threshold hlc.Timestamp, maxCommandBytes int) {
-	p.packed = packed
-	p.keys = keyPacker{decoded: p.keys.decoded[:0], maxDecodedBytes: maxCommandBytes}
-	p.previousFields = previousFields{lockDeadline: threshold, outcomeDeadline: threshold, lockTimestamp: threshold}
+// packer converts the commands of one entry at a time. The zero value is ready.
+type packer struct {
+	transcoder
+	previous predictions
 }
 
-// packCommands appends the packed form of commands to buffer. version and threshold are those of their entry.
-func (p *packer) packCommands(buffer, commands []byte, version clusterversion.Version, threshold hlc.Timestamp) ([]byte, error) {
-	p.startEntry(codec.Codec{}, threshold, 0)
-	p.packed.Reset(buffer)
-	for len(commands) > 0 {
-		decoded, byteCount, err := p.decoder.DecodeCommand(commands)
+func (p *packer) startEntry(input []byte, maxOutputBytes int, isUnpacking bool, threshold hlc.Timestamp) {
+	p.resetBuffers(input, maxOutputBytes, isUnpacking)
+	p.previous = predictions{lockDeadline: threshold, outcomeDeadline: threshold, lockTimestamp: threshold}
+}
+
+// packCommands returns the packed form of commands, which is valid until the next call, or nil
+// if that exceeds maxPackedBytes. version and threshold are those of their entry.
+func (p *packer) packCommands(commands []byte, maxPackedBytes int, version clusterversion.Version, threshold hlc.Timestamp) []byte {
+	p.startEntry(commands, maxPackedBytes, false, threshold)
+	for p.checkBounds() && p.inputOffset < p.inputEnd {
+		encoded := commands[p.inputOffset:]
+		header := selectPackedHeader(encoded, version)
+		p.header, p.headerOffset = header, p.outputOffset
+		p.writeByte(header)
+		if header != packedVerbatim {
+			p.inputOffset += versionAndKindBytes
+			p.convertCommand()
+			continue
+		}
+		_, byteCount, err := new(Decoder).DecodeCommand(encoded)
 		if err != nil {
-			return nil, err
+			return nil // Apply reports it.
 		}
-		if commandVersion, _ := SplitVersion(commands); commandVersion != version {
-			decoded = nil // It was added before a finalization.
-		}
-		p.packCommand(decoded, commands[:byteCount])
-		commands = commands[byteCount:]
+		p.writeVarint(uint64(byteCount))
+		p.copyBytes(uint64(byteCount))
 	}
-	return p.packed.Buffer(), nil
+	return p.getOutput()
 }
 
-func (p *packer) packCommand(decoded Command, encoded []byte) {
-	switch decoded := decoded.(type) {
-	case *Lock:
-		p.codeLock(decoded, p.writeHeader(p.makeLockHeader(decoded)))
-	case *Resolve:
-		p.codeResolve(decoded, p.writeHeader(packedResolve|makeOutcomeFlags(decoded.Decision, decoded.IsRecovery, decoded.Generation != p.generation)))
-	case *Decide:
-		p.codeDecide(decoded, p.writeHeader(packedDecide|makeOutcomeFlags(decoded.Decision, decoded.IsRecovery, decoded.Record != nil)))
-	case *Cleanup:
-		p.writeHeader(packedCleanup)
-		p.codeID(&decoded.ID, &p.outcomeDeadline)
-	default:
-		p.writeHeader(packedVerbatim)
-		p.packed.Bytes(&encoded)
+// versionAndKindBytes precede the fields of a command above clusterversion.Initial.
+const versionAndKindBytes = 2
+
+// packedKinds has the Kind of each header without its flags, or zero.
+var packedKinds = [256]Kind{packedLock: KindLock, packedResolve: KindResolve, packedDecide: KindDecide, packedCleanup: KindCleanup}
+
+func selectPackedHeader(encoded []byte, entryVersion clusterversion.Version) uint8 {
+	version, remainder := SplitVersion(encoded)
+	switch kind := Kind(remainder[0]); {
+	case version != entryVersion: // The command was added before a finalization.
+	case kind == KindLock && !version.HasGate(clusterversion.Rehearsal):
+		return packedLock
+	case kind == KindResolve:
+		return packedResolve
+	case kind == KindDecide:
+		return packedDecide
+	case kind == KindCleanup:
+		return packedCleanup
 	}
+	return packedVerbatim
 }
 
-func (p *packer) writeHeader(header uint32) uint32 {
-	codec.Uint(&p.packed, &header)
-	return header
-}
-
-// unpackCommands is the inverse of packCommands. It fails if the commands exceed maxCommandBytes.
-func (p *packer) unpackCommands(output *codec.Codec, packed []byte, threshold hlc.Timestamp, maxCommandBytes int) error {
-	p.startEntry(codec.MakeDecoder(packed), threshold, maxCommandBytes)
-	for c := &p.packed; len(c.Buffer()) > 0; {
-		var header uint32
-		if codec.Uint(c, &header); header == packedPadding {
-			break
-		}
-		if header == packedVerbatim {
-			var encoded []byte
-			c.Bytes(&encoded)
-			copy(output.Block(len(encoded)), encoded)
-		} else if decoded := p.unpackCommand(header); c.Err() == nil {
-			encodeCommand(decoded, output)
-		}
-		if commandBytes := len(output.Buffer()); commandBytes > maxCommandBytes {
-			c.Fail("command_bytes=%d exceeds max_command_bytes=%d", commandBytes, maxCommandBytes)
+// unpackCommands is the inverse of packCommands. It returns nil if packed is malformed, or if the commands exceed maxCommandBytes.
+func (p *packer) unpackCommands(packed []byte, maxCommandBytes int, version clusterversion.Version, threshold hlc.Timestamp) []byte {
+	p.startEntry(packed, maxCommandBytes, true, threshold)
+	for p.checkBounds() && p.inputOffset < p.inputEnd {
+		p.header = p.readByte()
+		switch kind := packedKinds[p.getPackedKind()]; {
+		case kind != 0:
+			p.writeByte(versionFlag | uint8(version))
+			p.writeByte(uint8(kind))
+			p.convertCommand()
+		case p.header == packedVerbatim:
+			p.copyBytes(p.readVarint())
+		case p.header == packedPadding:
+			return p.getOutput()
+		default:
+			return nil
 		}
 	}
-	return p.packed.Err()
+	return p.getOutput()
 }
 
-func (p *packer) unpackCommand(header uint32) Command {
-	switch d := &p.decoder; {
-	case header&packedIsLock != 0:
-		d.lock.Prepare.Staging = &d.record
-		p.codeLock(&d.lock, header)
-		return &d.lock
-	case header&packedKindMask == packedResolve:
-		p.codeResolve(&d.resolve, header)
-		return &d.resolve
-	case header&packedKindMask == packedDecide:
-		if d.decide.Record = nil; header&packedHasSuffix != 0 {
-			d.decide.Record = &d.record
+func (p *packer) getPackedKind() uint8 {
+	if kind := p.header & packedKindMask; kind != 0 {
+		return kind
+	}
+	return p.header
+}
+
+func (p *packer) convertCommand() {
+	switch p.getPackedKind() {
+	case packedLock:
+		p.convertLock()
+	case packedResolve:
+		p.convertDecision(p.convertID(&p.previous.outcomeDeadline))
+		p.previous.generation = p.convertPredicted(hasGeneration, p.previous.generation)
+		p.convertPredicted(hasIsRecovery, 0)
+	case packedDecide:
+		deadline := p.convertID(&p.previous.outcomeDeadline)
+		p.convertKey()
+		p.convertDecision(deadline)
+		if p.convertPredicted(hasRecord, 0) != 0 {
+			p.convertRecord()
 		}
-		p.codeDecide(&d.decide, header)
-		return &d.decide
-	case header&packedKindMask == packedCleanup:
-		p.codeID(&d.cleanup.ID, &p.outcomeDeadline)
-		return &d.cleanup
-	default:
-		p.packed.Fail("header=%#x is not a packed command", header)
-		return nil
+		p.convertPredicted(hasIsRecovery, 0)
+	case packedCleanup:
+		p.convertID(&p.previous.outcomeDeadline)
 	}
 }
 
-// selectFlag returns flag if isSet, and otherwise zero.
-func selectFlag(isSet bool, flag uint32) uint32 {
-	if isSet {
-		return flag
-	}
-	return 0
+func (p *packer) convertID(previousDeadline *hlc.Timestamp) (deadline hlc.Timestamp) {
+	*previousDeadline = p.convertFixedTimestamp(*previousDeadline)
+	p.copyWord()
+	return *previousDeadline
 }
 
-func makeOutcomeFlags(decision Decision, isRecovery, hasSuffix bool) uint32 {
-	return selectFlag(decision.IsCommit(), packedIsCommit) | selectFlag(isRecovery, packedIsRecovery) | selectFlag(hasSuffix, packedHasSuffix)
-}
-
-// The methods that code fields work in both directions. Their commands belong to
-// p.decoder, so they may assign a field its own value while they encode.
-
-func (p *packer) codeResolve(m *Resolve, header uint32) {
-	p.codeOutcome(&m.ID, &m.Decision, header)
-	if header&packedHasSuffix != 0 {
-		p.codeGeneration(&m.Generation)
-	}
-	m.Generation, m.IsRecovery = p.generation, header&packedIsRecovery != 0
-}
-
-func (p *packer) codeDecide(m *Decide, header uint32) {
-	p.codeOutcome(&m.ID, &m.Decision, header)
-	p.keys.codeKey(&p.packed, &m.RecordKey)
-	if header&packedHasSuffix != 0 {
-		p.codeRecord(m.Record)
-	}
-	m.IsRecovery = header&packedIsRecovery != 0
-}
-
-func (p *packer) codeOutcome(id *kv.TransactionID, decision *Decision, header uint32) {
-	p.codeID(id, &p.outcomeDeadline)
-	if header&packedIsCommit == 0 {
-		*decision = MakeAbort()
+func (p *packer) convertDecision(deadline hlc.Timestamp) {
+	if p.convertZeroWord(hasCommitTimestamp) {
 		return
 	}
-	p.codeBelowDeadline(&decision.CommitTimestamp, id.Deadline, &p.commitDistance)
-	if decision.Outcome = OutcomeCommitted; decision.CommitTimestamp == 0 {
-		p.packed.Fail("transaction %v has commit_timestamp=0", *id)
+	p.previous.commitDistance = deadline - p.convertFixedTimestamp(deadline-p.previous.commitDistance)
+}
+
+func (p *packer) convertLock() {
+	previous := &p.previous
+	previous.lockFlags = p.convertPredicted(hasLockFlags, previous.lockFlags) // Their byte is below 0x80, and thus a varint.
+	deadline := p.convertID(&previous.lockDeadline)
+	previous.incarnation = p.convertPredicted(hasIncarnation, previous.incarnation)
+	previous.priorityDistance = deadline - p.convertTimestampBelow(deadline, deadline-previous.priorityDistance)
+	p.convertKey()
+	p.copyVarint() // Sequence
+	for count := p.convertPredicted(hasWriteCount, 1); count > 0 && !p.hasFailed; count-- {
+		p.convertWrite()
+	}
+	if previous.lockFlags&flagReads != 0 {
+		for count := p.copyVarint(); count > 0 && !p.hasFailed; count-- {
+			p.convertKey()
+			p.convertKey()
+		}
+		p.convertFixedTimestamp(deadline - previous.priorityDistance)
+	}
+	if previous.lockFlags&flagStaging != 0 {
+		p.convertRecord()
+	}
+	if previous.lockFlags&flagGeneration != 0 {
+		previous.generation = p.convertPredicted(hasGeneration, previous.generation)
+	}
+	if previous.lockFlags&flagDeletionCause != 0 {
+		p.copyVarint()
+	}
+	previous.lockTimestamp = p.convertTimestampBelow(deadline, previous.lockTimestamp)
+	for count := p.convertPredicted(hasBaseCount, 0); count > 0 && p.checkBounds(); count-- {
+		p.copyVarint() // WriteIndex
+		p.copyWideInteger()
 	}
 }
 
-func (p *packer) codeGeneration(generation *kv.HandoverID) {
-	codec.Uint(&p.packed, generation)
-	p.generation = *generation
-}
-
-func (p *packer) codeID(id *kv.TransactionID, previousDeadline *hlc.Timestamp) {
-	p.codeTimestamp(&id.Deadline, *previousDeadline)
-	*previousDeadline = id.Deadline
-	codec.Fixed(&p.packed, &id.Nonce)
-}
-
-// codeBelowDeadline predicts that the transaction has the timeout of the previous one.
-func (p *packer) codeBelowDeadline(timestamp *hlc.Timestamp, deadline hlc.Timestamp, previousDistance *hlc.Timestamp) {
-	p.codeTimestamp(timestamp, deadline-*previousDistance)
-	*previousDistance = deadline - *timestamp
-}
-
-// codeTimestamp codes twice the microseconds from prediction, plus 1 if the difference of the node IDs follows.
-func (p *packer) codeTimestamp(timestamp *hlc.Timestamp, prediction hlc.Timestamp) {
-	nodeDifference := int64(timestamp.NodeID()) - int64(prediction.NodeID())
-	first := int64(timestamp.Microseconds()-prediction.Microseconds())<<1 | int64(selectFlag(nodeDifference != 0, 1))
-	if codec.Int(&p.packed, &first); first&1 != 0 {
-		codec.Int(&p.packed, &nodeDifference)
-	} else {
-		nodeDifference = 0
+func (p *packer) convertWrite() {
+	tag := p.readByte()
+	p.writeByte(tag)
+	p.convertKey()
+	effect, requires, hasOriginalTimestamp := kv.SplitWriteTag(tag)
+	switch effect {
+	case kv.EffectPut:
+		p.copyBytes(p.copyVarint())
+	case kv.EffectAdd:
+		p.copyWideInteger()
+	case kv.EffectNone, kv.EffectDelete:
 	}
-	*timestamp = hlc.MakeTimestamp(prediction.Microseconds()+uint64(first>>1), (prediction.NodeID()+uint32(nodeDifference))&hlc.MaxNodeID)
+	if hasOriginalTimestamp {
+		p.copyWord()
+	}
+	if requires&kv.RequireValue != 0 {
+		p.copyBytes(p.copyVarint())
+	}
+	if requires&kv.RequireInteger != 0 {
+		p.copyWideInteger()
+		p.copyWideInteger()
+	}
+	if requires&kv.RequireVersion != 0 {
+		p.copyWord()
+	}
+}
+
+func (p *packer) convertRecord() {
+	for count := p.copyVarint(); count > 0 && !p.hasFailed; count-- {
+		p.convertKey()
+		p.copyVarint() // Sequence
+	}
+	for count := p.copyVarint(); count > 0 && !p.hasFailed; count-- {
+		p.convertKey()
+	}
+	p.copyVarint()             // DirectoryVersion
+	p.convertFixedTimestamp(0) // MinTimestamp is zero unless a Prepare was acknowledged before the commit.
+}
+
+func (p *packer) copyWideInteger() {
+	byteCount := codec.CountWideBytes(p.input[p.inputOffset:])
+	*(*[2 * blockBytes]byte)(p.output[p.outputOffset:]) = *(*[2 * blockBytes]byte)(p.input[p.inputOffset:])
+	p.inputOffset += byteCount
+	p.outputOffset += byteCount
 }
