@@ -60,7 +60,7 @@ func TestEarlierBackupsRestore(t *testing.T) {
 func TestEarlierDataDirectoriesOpenWhole(t *testing.T) {
 	runOnFixtures(t, func(t *testing.T, fixture string, expected expectedState) {
 		directory := extractArchive(t, filepath.Join(fixture, archiveName))
-		nodes := startFixtureCluster(t, directory, servertest.Options{Uninitialized: true})
+		nodes := startFixtureCluster(t, directory, 32<<10, servertest.Options{Uninitialized: true})
 		listStatuses(t, nodes.Endpoints)
 		testcheck.RequireNoError(t, nodes.WaitUntilReady())
 		cluster := connectToNodes(t, nodes.Endpoints)

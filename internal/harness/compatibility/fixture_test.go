@@ -103,7 +103,7 @@ func runOnFixtures(t *testing.T, test func(t *testing.T, fixture string, expecte
 
 // startFixtureCluster runs 3 nodes on the subdirectories of directory. It first
 // waits for any other run of these tests to release the addresses.
-func startFixtureCluster(t *testing.T, directory string, options servertest.Options) *servertest.Cluster {
+func startFixtureCluster(t *testing.T, directory string, checkpointLogBytes int, options servertest.Options) *servertest.Cluster {
 	waitWithTimeout(t, reservationTimeout, "the fixture's addresses were free", func() bool {
 		reservation, err := net.Listen("tcp", fmt.Sprintf("%s:%d", fixtureHost, fixturePort))
 		if errors.Is(err, syscall.EADDRNOTAVAIL) {
@@ -116,7 +116,7 @@ func startFixtureCluster(t *testing.T, directory string, options servertest.Opti
 	options.Configure = func(index int, config *server.Config) {
 		config.DataDirectory = filepath.Join(directory, "node-"+strconv.Itoa(index+1))
 		config.ListenAddress = fmt.Sprintf("%s:%d", fixtureHost, fixturePort+1+index)
-		config.CheckpointLogBytes = 32 << 10
+		config.CheckpointLogBytes = checkpointLogBytes
 	}
 	return servertest.StartCluster(t, options)
 }

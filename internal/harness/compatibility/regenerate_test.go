@@ -79,20 +79,17 @@ func (w *fixtureWriter) writeLedger(table string) {
 	w.putRows(map[string][]byte{getKey(accountCount): nil, getKey(accountCount + 1): {}, table + "\x00\xff": []byte("\x00\xff" + strings.Repeat("v", 600))})
 }
 
-// writeSimilarRows writes an entry that both packing and compression shorten.
-func (w *fixtureWriter) writeSimilarRows() {
-	values := map[string][]byte{}
-	for number := range 16 {
-		values[fmt.Sprintf("compressed/and/packed/%02d", number)] = []byte(strings.Repeat("row", 25))
-	}
-	w.putRows(values)
-}
+// fixtureLogBytes exceeds all that follows the last forceCheckpoint, where each sync fills a block.
+const fixtureLogBytes = 2 << 20
 
 // forceCheckpoint fills the logs, so that the earlier rows are in tables.
 func (w *fixtureWriter) forceCheckpoint() {
 	before := listStatuses(w.t, w.cluster.Client.Endpoints)
-	// Compression at most halves the entry.
-	w.putRows(map[string][]byte{"filler": make([]byte, 80<<10)})
+	// Entries of this size are not compressed.
+	const valueBytes = 256 << 10
+	for range fixtureLogBytes / valueBytes {
+		w.putRows(map[string][]byte{"filler": make([]byte, valueBytes)})
+	}
 	w.putRows(map[string][]byte{"filler": nil})
 	waitUntil(w.t, "every node truncated its log", func() bool {
 		return slices.EqualFunc(before, listStatuses(w.t, w.cluster.Client.Endpoints), func(earlier, later *parakvv1.GetNodeStatusResponse) bool {
@@ -109,7 +106,12 @@ func (w *fixtureWriter) strandTransaction() {
 		_, err = parakvv1.NewAdminClient(connection).SetFaults(w.t.Context(), &parakvv1.SetFaultsRequest{StrandTransactions: true})
 		testcheck.RequireNoError(w.t, err)
 	}
-	w.putRows(map[string][]byte{"\x01staged": []byte("1"), "\x80staged": []byte("2"), "\xffstaged": []byte("3")})
+	// Its entries in three groups are packed, compressed, and both.
+	values := map[string][]byte{"\x01staged": []byte("1"), "\xffstaged": []byte(strings.Repeat("3", 2000))}
+	for number := range 16 {
+		values[fmt.Sprintf("\x80staged/with/a/long/prefix/%02d", number)] = []byte(strings.Repeat("2", 75))
+	}
+	w.putRows(values)
 	waitUntil(w.t, "a record was STAGING", func() bool {
 		return slices.ContainsFunc(listStatuses(w.t, w.cluster.Client.Endpoints), func(status *parakvv1.GetNodeStatusResponse) bool { return status.StagingRecordCount > 0 })
 	})
@@ -119,7 +121,7 @@ func writeFixture(t *testing.T, fixture string) {
 	directory := t.TempDir()
 	// Outcomes and changes must outlive the fixture.
 	const fixtureRetention = 50 * 365 * 24 * time.Hour
-	nodes := startFixtureCluster(t, directory, servertest.Options{RangeCount: 6, OutcomeRetention: fixtureRetention})
+	nodes := startFixtureCluster(t, directory, fixtureLogBytes, servertest.Options{RangeCount: 6, OutcomeRetention: fixtureRetention})
 	w := &fixtureWriter{t: t, cluster: connectToNodes(t, nodes.Endpoints), rows: map[string]expectedRow{}}
 	w.ClusterID, w.ClusterVersion = w.cluster.ID, uint32(clusterversion.Latest)
 	for _, status := range listStatuses(t, w.cluster.Client.Endpoints) {
@@ -147,7 +149,6 @@ func writeFixture(t *testing.T, fixture string) {
 	testcheck.RequireNoError(t, err)
 	delete(w.rows, "purged")
 	w.putRows(map[string][]byte{"compressed": []byte(strings.Repeat("entry", 1800))})
-	w.writeSimilarRows()
 	testcheck.RequireNoError(t, os.RemoveAll(fixture))
 	_, err = backup.Create(t.Context(), w.cluster, objectstore.Directory(filepath.Join(fixture, backupName)), backup.CreateOptions{})
 	testcheck.RequireNoError(t, err)
