@@ -33,6 +33,7 @@ limit_writes() { echo "$device $2" >"$cgroup/blkio.throttle.write_$1_device"; }
 sleep_until() { sleep "$(jq --null-input "[$1 - now, 0] | max")"; }
 sleep_milliseconds() { sleep "${1}e-3"; }
 remove_cluster() {
+  for pid in $(jobs -p); do kill -KILL "$pid" 2>/dev/null || true; done
   limit_writes bps 0
   limit_writes iops 0
   "$binary" cluster kill --all --directory "$directory/cluster" >/dev/null
@@ -46,7 +47,7 @@ cluster=$(
   echo "$BASHPID" >"$cgroup/cgroup.procs"
   "$binary" cluster start --directory "$directory/cluster" --nodes "${NODE_COUNT:-60}" --base-port "${BASE_PORT:-23700}" --json "${@:3}" | tail -n 1
 )
-mapfile -t node_pids < <(jq '.endpoints[].pid' <<<"$cluster")
+mapfile -t node_pids < <("$binary" cluster status --directory "$directory/cluster" --json | tail -n 1 | jq '.endpoints[].pid')
 start_time=$(($(date +%s) + start_delay_seconds))
 "$binary" bench --endpoints "$(jq --raw-output '[.endpoints[].address] | join(",")' <<<"$cluster")" --rate "${RATE:-50000}" \
   --warmup "${warmup_seconds}s" --duration "$((fault_seconds + recovery_seconds))s" \
