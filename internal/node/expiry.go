@@ -16,6 +16,10 @@ func (n *Node) ReplaceExpiryRule(rule directory.ExpiryRule, precondition Precond
 	}
 	n.changeMaintenance(propose, func(current *directory.Directory) (*directory.Directory, *parakvv1.Error) {
 		next, failure := current.ReplaceExpiryRule(rule)
+		// A removal or a longer age deletes no row earlier. The rules of a closed cluster are checked at its opening.
+		if age := current.GetExpiryAge(rule.Prefix); failure == nil && rule.Age != 0 && (age == 0 || rule.Age < age) && current.Maintenance.RestoreID == 0 {
+			failure = current.CheckRestoredAges([]directory.ExpiryRule{rule}, n.clock.Peek(), n.GetClockStep())
+		}
 		if failure != nil {
 			return nil, failure
 		}

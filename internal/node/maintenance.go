@@ -123,6 +123,9 @@ func (n *Node) recordOpening(current, next *directory.Directory, request *parakv
 		next.Maintenance.RestoredThrough = 0
 	}
 	next.SetRestoredAgeTime(hlc.Timestamp(request.AgeTimestamp))
+	if failure := next.CheckRestoredAges(next.ExpiryRules, next.Maintenance.HistoryStart, hlc.Step{}); failure != nil && !request.Abandoned {
+		return failure
+	}
 	return convertSupersession(errors.Join(next.RecordCommand(directory.SettingsSubject, 0), next.RecordExpiryCommand(current, 0, n.clock.Now())))
 }
 

@@ -83,6 +83,7 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		ClusterTime: uint64(clusterTime), ClockStep: describeStep(d.node.GetClockStep()), RestoreStep: describeStep(current.GetRestoreStep()),
 		LastRuleChangeTimestamp: uint64(lastRuleChange), PreviousRuleChangeTimestamp: uint64(previousRuleChange),
 		AbandonmentTimestamp: uint64(max(current.GetAbandonmentTime(), d.node.GetAbandonmentHorizon())),
+		ActiveClusterVersion: uint32(current.ActiveVersion),
 	}
 	for _, step := range d.node.GetStepHistory() {
 		response.StepHistory = append(response.StepHistory, describeStep(step))

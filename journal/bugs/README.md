@@ -392,6 +392,8 @@ The [design decisions](../README.md) have their own index.
 - [A standby could be promoted after an abandonment had lost its rows](backup/standby-survives-its-own-abandonment.md)
 - [A backup could combine the rows from before and after an abandonment](backup/snapshot-spans-an-abandonment.md)
 - [An abandonment beside a node of v0.1.1 ended no feed](backup/abandonment-beside-v0.1.1-ends-no-feed.md)
+- [A rollback to v0.1.1 expired restored rows early](backup/rollback-expires-restored-rows.md)
+- [A second restore counted the delay of the first as age](backup/second-restore-counts-the-first-delay.md)
 - [A restore expired the idempotency keys that its runbook relied on](backup/restore-counts-its-delay-as-age.md)
 - [A restore applied expiry rules that the source lacked at its timestamp](backup/restore-applies-rules-of-another-time.md)
 - [A backup that was resumed after a denial omitted the expiry rules](backup/denied-backup-omits-expiry-rules.md)

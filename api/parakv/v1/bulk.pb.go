@@ -341,9 +341,11 @@ type GetRestoreResponse struct {
 	// Above every commit that an abandonment of a node may have lost, or zero.
 	AbandonmentTimestamp uint64 `protobuf:"varint,11,opt,name=abandonment_timestamp,json=abandonmentTimestamp,proto3" json:"abandonment_timestamp,omitempty"`
 	// Steps of any size and age, in order. They may repeat clock_step.
-	StepHistory   []*ClockStep `protobuf:"bytes,12,rep,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StepHistory []*ClockStep `protobuf:"bytes,12,rep,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
+	// Nodes of v0.1 do not set it, and run only at version 1.
+	ActiveClusterVersion uint32 `protobuf:"varint,13,opt,name=active_cluster_version,json=activeClusterVersion,proto3" json:"active_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -458,6 +460,13 @@ func (x *GetRestoreResponse) GetStepHistory() []*ClockStep {
 		return x.StepHistory
 	}
 	return nil
+}
+
+func (x *GetRestoreResponse) GetActiveClusterVersion() uint32 {
+	if x != nil {
+		return x.ActiveClusterVersion
+	}
+	return 0
 }
 
 // A duration at or before end_timestamp that does not count as age.
@@ -906,7 +915,7 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\xdb\x04\n" +
+	"\x11GetRestoreRequest\"\x91\x05\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
@@ -922,7 +931,8 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x1eprevious_rule_change_timestamp\x18\n" +
 	" \x01(\x04R\x1bpreviousRuleChangeTimestamp\x123\n" +
 	"\x15abandonment_timestamp\x18\v \x01(\x04R\x14abandonmentTimestamp\x127\n" +
-	"\fstep_history\x18\f \x03(\v2\x14.parakv.v1.ClockStepR\vstepHistory\"e\n" +
+	"\fstep_history\x18\f \x03(\v2\x14.parakv.v1.ClockStepR\vstepHistory\x124\n" +
+	"\x16active_cluster_version\x18\r \x01(\rR\x14activeClusterVersion\"e\n" +
 	"\tClockStep\x12#\n" +
 	"\rend_timestamp\x18\x01 \x01(\x04R\fendTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x02 \x01(\x04R\x14durationMicroseconds\"\x94\x02\n" +

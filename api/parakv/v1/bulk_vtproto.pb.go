@@ -306,6 +306,11 @@ func (m *GetRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ActiveClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveClusterVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.StepHistory) > 0 {
 		for iNdEx := len(m.StepHistory) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.StepHistory[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -871,6 +876,9 @@ func (m *GetRestoreResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ActiveClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1819,6 +1827,25 @@ func (m *GetRestoreResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveClusterVersion", wireType)
+			}
+			m.ActiveClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3296,6 +3323,25 @@ func (m *GetRestoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveClusterVersion", wireType)
+			}
+			m.ActiveClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

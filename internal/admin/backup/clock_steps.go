@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -111,8 +112,9 @@ func (s *ClockSteps) ComputeAgeTimestamp(restoredThrough client.Timestamp, confi
 	if s == nil || configuration == nil {
 		return 0
 	}
-	maxAge := configuration.getMaxRetention()
-	return uint64(s.Restore.toStep().DiscountTime(hlc.Timestamp(s.DiscountCorrections(restoredThrough, maxAge)), maxAge))
+	corrected := hlc.Timestamp(s.DiscountCorrections(restoredThrough, configuration.getMaxRetention()))
+	// The source discounts its own restore for a rule of any age, also for one that configuration lacks.
+	return uint64(s.Restore.toStep().DiscountTime(corrected, math.MaxInt64))
 }
 
 // StoredClockSteps is the content of the object ClockStepsName.

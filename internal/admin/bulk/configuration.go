@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,13 +16,12 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 )
 
 const (
 	// configurationEditTimeout includes the wait until every group records its changes.
 	configurationEditTimeout = 10 * time.Second
-	// releaseCheckTimeout is what a silent node adds to a promotion.
-	releaseCheckTimeout = 2 * time.Second
 	// MaxClockSkew bounds the difference of two nodes' cluster times, unless one has yet to observe a clock step.
 	MaxClockSkew = time.Second
 )
@@ -76,16 +74,14 @@ func listAllRules(ctx context.Context, connection *grpc.ClientConn) ([]*parakvv1
 // version from before its call of checkPrecondition, which may be nil. The cluster refuses that edit once
 // it has opened, or another process has made a later one, so a paused process changes nothing.
 func (c *Cluster) ReplaceConfiguration(ctx context.Context, restoreID uint64, expected Configuration, checkPrecondition func(context.Context) error) error {
-	if len(expected.Rules) > 0 {
-		if err := c.checkNodesKeepAges(ctx); err != nil {
-			return err
-		}
-	}
 	runEdit := func(edit func(ctx context.Context, connection *grpc.ClientConn, version uint64) error) error {
 		return c.callAnyConnection(ctx, configurationEditTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 			state, err := parakvv1.NewBulkClient(connection).GetRestore(ctx, &parakvv1.GetRestoreRequest{})
 			if err == nil && state.RestoreId != restoreID {
 				return fmt.Errorf("the cluster is no longer closed for restore_id=%016x", restoreID)
+			}
+			if err == nil {
+				err = CheckRulesAreRestorable(state, len(expected.Rules))
 			}
 			if err == nil && checkPrecondition != nil {
 				err = checkPrecondition(ctx)
@@ -111,24 +107,13 @@ func (c *Cluster) ReplaceConfiguration(ctx context.Context, restoreID uint64, ex
 	return err
 }
 
-// checkNodesKeepAges fails if a node that responds would count the time before the opening as the age of a restored row.
-func (c *Cluster) checkNodesKeepAges(ctx context.Context) error {
-	var group errgroup.Group
-	for _, address := range c.listAddresses() {
-		group.Go(func() error {
-			var state *parakvv1.GetRestoreResponse
-			err := c.callNode(ctx, releaseCheckTimeout, address, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
-				state, err = parakvv1.NewBulkClient(connection).GetRestore(ctx, &parakvv1.GetRestoreRequest{})
-				return err
-			})
-			if err == nil && state.ClusterTime == 0 {
-				return fmt.Errorf("the node at address=%s runs v0.1.1 or earlier, whose expiry rules would delete restored rows early; "+
-					"upgrade it and repeat the command, or pass --skip-settings", address)
-			}
-			return nil
-		})
+// CheckRulesAreRestorable fails if the cluster with state has a node of v0.1.1, or can return to that release.
+func CheckRulesAreRestorable(state *parakvv1.GetRestoreResponse, ruleCount int) error {
+	if version := clusterversion.Version(state.ActiveClusterVersion); ruleCount == 0 || version.HasGate(clusterversion.HistoryTimes) {
+		return nil
 	}
-	return group.Wait()
+	return fmt.Errorf("rule_count=%d expiry rules need cluster version %d, because v0.1.1 would delete the restored rows early; "+
+		"upgrade every node and run 'parakv upgrade finalize' on this cluster, or pass --skip-settings", ruleCount, clusterversion.HistoryTimes)
 }
 
 // editOneRule removes one difference from expected. If there is none, it sends an edit

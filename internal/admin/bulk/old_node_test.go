@@ -33,9 +33,6 @@ func TestRulesAreNotRestoredToANodeThatIgnoresTheRestoredAges(t *testing.T) {
 	var pool adminclient.Pool
 	defer pool.Close()
 	cluster := &Cluster{Config: Config{Pool: &pool, Client: client.Config{RequestTimeout: time.Minute}}, addresses: []string{listener.Addr().String()}}
-	// The connection exists before the check, whose timeout is short.
-	_, err = cluster.GetRestoreState(t.Context())
-	testcheck.RequireNoError(t, err)
 	rules := []*parakvv1.ExpiryRule{{Prefix: []byte("idempotency/"), AgeMicroseconds: 1e9}}
-	testcheck.CheckErrorText(t, cluster.ReplaceConfiguration(t.Context(), 7, Configuration{Rules: rules}, nil), "runs v0.1.1 or earlier")
+	testcheck.CheckErrorText(t, cluster.ReplaceConfiguration(t.Context(), 7, Configuration{Rules: rules}, nil), "need cluster version 2")
 }

@@ -62,6 +62,10 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster, options Res
 	if err != nil {
 		return result, err
 	}
+	// A standby follows anyway, because only its opening needs the version.
+	if err := bulk.CheckRulesAreRestorable(state, len(s.manifest.Configuration.ExpiryRules)); err != nil && !options.SkipsSettings {
+		cluster.ReportWarning(fmt.Errorf("the cluster cannot open yet: %w", err))
+	}
 	switch {
 	case backup.ID(state.RestoreId) == result.BackupID:
 	case backup.ID(state.EndedRestoreId) == result.BackupID:

@@ -3,6 +3,8 @@ package directory
 import (
 	"slices"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 )
@@ -53,6 +55,21 @@ func (d *Directory) GetExpiryCutoff(rule ExpiryRule, now hlc.Timestamp, step hlc
 		return cutoff
 	}
 	return subtractRetention(cutoff, restoreStep.Duration)
+}
+
+// CheckRestoredAges fails if the cluster can return to v0.1.1, and one of rules would then delete restored rows before GetExpiryCutoff.
+func (d *Directory) CheckRestoredAges(rules []ExpiryRule, now hlc.Timestamp, step hlc.Step) *parakvv1.Error {
+	if d.ActiveVersion.HasGate(clusterversion.HistoryTimes) {
+		return nil
+	}
+	for _, rule := range rules {
+		if d.GetExpiryCutoff(rule, now, step) < rule.GetCutoff(now, step) {
+			return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_INVALID_ARGUMENT,
+				"the expiry rule with prefix=%q and age=%v needs cluster version %d, because v0.1.1 would delete the restored rows early; "+
+					"upgrade every node, run 'parakv upgrade finalize', and repeat the command", rule.Prefix, rule.Age, clusterversion.HistoryTimes)
+		}
+	}
+	return nil
 }
 
 // GetRuleChangeTimes returns when the last two changes of ExpiryRules were proposed. Zero is unknown,

@@ -1,10 +1,10 @@
 package directory
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
@@ -35,16 +35,19 @@ func TestTimeBeforeTheOpeningAddsNoAgeToRestoredRows(t *testing.T) {
 
 // A node of v0.1.1 passes each stored rule to ExpiryRule.GetCutoff, and reads nothing else.
 func TestCutoffOfTheEarlierReleaseKeepsRestoredRows(t *testing.T) {
-	closed, _ := (&Directory{}).SetRestore(7, true, 0)
-	closed, _ = closed.ReplaceExpiryRule(ExpiryRule{Prefix: "idempotency/", Age: 24 * time.Hour})
-	opened, _ := closed.SetRestore(7, false, makeTimestampAtHour(1000))
-	committedAt := makeTimestampAtHour(900)
-	opened.SetRestoredAgeTime(committedAt)
-	var violation error
-	if cutoff := opened.ExpiryRules[0].GetCutoff(makeTimestampAtHour(1001), hlc.Step{}); cutoff > committedAt {
-		violation = fmt.Errorf("cutoff=%d is above commit_timestamp=%d of a restored row whose age is 1 hour", cutoff, committedAt)
+	rule, committedAt := ExpiryRule{Prefix: "idempotency/", Age: 24 * time.Hour}, makeTimestampAtHour(900)
+	for _, version := range []clusterversion.Version{clusterversion.Initial, clusterversion.Latest} {
+		closed, _ := (&Directory{ActiveVersion: version}).SetRestore(7, true, 0)
+		opened, _ := closed.SetRestore(7, false, makeTimestampAtHour(1000))
+		opened.SetRestoredAgeTime(committedAt)
+		for hour := 1001; hour < 1030; hour += 2 {
+			now := makeTimestampAtHour(hour)
+			isEarly := version == clusterversion.Initial && hour < 1024 && rule.GetCutoff(now, hlc.Step{}) > committedAt
+			if failure := opened.CheckRestoredAges([]ExpiryRule{rule}, now, hlc.Step{}); (failure != nil) != isEarly {
+				t.Errorf("cluster_version=%d hour=%d: failure=%v, expected is_refused=%t", version, hour, failure, isEarly)
+			}
+		}
 	}
-	testcheck.ExpectFailure(t, "A rollback to v0.1.1 expires restored rows early", violation)
 }
 
 func TestRuleChangeTimesCountOnlyKnownAndEffectiveChanges(t *testing.T) {

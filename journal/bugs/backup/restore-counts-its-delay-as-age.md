@@ -20,7 +20,8 @@ steps are a separate object.
 
 The first version kept only steps above 2.8 s. Once the nodes discounted smaller ones, the backup had to store their history too (`TestSmallClockStepAddsNoAge`).
 Nodes of v0.1.1 still expire early, also after a rollback. A restore with rules refuses them. For the rollback, the directory could store raised ages until the
-restored rows are gone, but every reader and editor of a rule would have to undo that, also after an edit by v0.1.1, so it remains a known issue.
+restored rows are gone, but every reader and editor of a rule would have to undo that, also after an edit by v0.1.1, so it remained a known issue
+until [cluster version 2](rollback-expires-restored-rows.md).
 
 ## Test
 
