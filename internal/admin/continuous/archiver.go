@@ -73,6 +73,12 @@ func Archive(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store
 	if _, _, err := prepareManifest(ctx, cluster, store, options.Snapshot.Timestamp); err != nil {
 		return err
 	}
+	err := archiveWithLease(ctx, cluster, store, options)
+	releaseReserve(ctx, store, err)
+	return err
+}
+
+func archiveWithLease(ctx context.Context, cluster *bulk.Cluster, store objectstore.Store, options ArchiveOptions) error {
 	lease, leased, err := objectstore.AcquireLease(ctx, store, leaseName, cmp.Or(options.Snapshot.LeaseTimeout, backup.DefaultLeaseTimeout))
 	if err != nil {
 		return err
@@ -117,6 +123,12 @@ func (a *archiver) archiveFeed(ctx context.Context) error {
 		_ = timers.SleepFor(writing, flushTimeout) // An error means that the uploads have ended.
 		stopWriting()
 	})
+	keeper := newSnapshotKeeper(a)
+	if err := keeper.restoreReserve(reading, writing); err != nil && ctx.Err() == nil {
+		stopReading()
+		stopWriting()
+		return err
+	}
 	var feedErr error
 	producers.Go(func() {
 		feedErr = a.readFeed(reading, start.RecoveryPoint)
@@ -124,7 +136,7 @@ func (a *archiver) archiveFeed(ctx context.Context) error {
 	})
 	// The last segments need a reading too.
 	consumers.Go(func() { a.watcher.watchConfiguration(writing, a.SegmentInterval/2) })
-	producers.Go(func() { a.maintainSnapshots(reading, writing) })
+	producers.Go(func() { keeper.maintainSnapshots(reading, writing) })
 	producers.Go(func() {
 		for timers.SleepFor(reading, a.SegmentInterval) == nil {
 			a.segmenter.endSegment()

@@ -203,7 +203,7 @@ func checkPruning(t *testing.T, store objectstore.Store) {
 	segmentCount, hasForeignObject := 0, false
 	for _, name := range names {
 		name = strings.TrimSuffix(name, "/")
-		if name == manifestName || name == backup.ClockStepsName {
+		if name == manifestName || name == backup.ClockStepsName || name == reserveName {
 			continue
 		}
 		objects, err := store.OpenSubstore(name).ListObjects(t.Context())

@@ -12,6 +12,7 @@
 //	A5. A segment has only expiry rules that the readings before and after it show to have held (configuration_watcher.go).
 //	A6. A clock step is stored before any segment with rules passes it, and before any pruning does.
 //	A7. Pruning verifies the snapshot that becomes the first (pruning.go).
+//	A8. A run writes segments only beside a reserve of space. One that fails deletes it, and the next prunes first (reserve.go).
 //
 // Restore (restore.go) loads a snapshot, and then replays the segments in rounds (replay.go). Its progress
 // is one row in the closed cluster (progress.go), so the location may be read-only:

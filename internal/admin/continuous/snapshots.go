@@ -30,24 +30,27 @@ type snapshotKeeper struct {
 	stalledObjectCount int
 }
 
+func newSnapshotKeeper(a *archiver) *snapshotKeeper {
+	// An earlier run may have left unused objects.
+	return &snapshotKeeper{archiver: a, hasUnusedObjects: true, isDamaged: map[backup.ID]bool{}}
+}
+
 // maintainSnapshots takes the snapshots and prunes the location until ctx ends. Its failures are only warnings, because the segments
 // matter more. It changes the manifest within writing, since an interrupted change would also end that of the last segments.
-func (a *archiver) maintainSnapshots(ctx, writing context.Context) {
-	// An earlier run may have left unused objects.
-	k := &snapshotKeeper{archiver: a, hasUnusedObjects: true, isDamaged: map[backup.ID]bool{}}
-	for delay := a.SegmentInterval; ; {
+func (k *snapshotKeeper) maintainSnapshots(ctx, writing context.Context) {
+	for delay := k.SegmentInterval; ; {
 		err := errors.Join(k.pruneLocation(ctx, writing), k.takeSnapshotIfDue(ctx, writing))
 		if ctx.Err() != nil {
 			return
 		}
 		if err == nil {
-			delay = a.SegmentInterval
+			delay = k.SegmentInterval
 		} else {
 			delay = min(2*delay, maxRetryDelay)
-			a.cluster.ReportWarning(fmt.Errorf("a snapshot or the pruning has failed, and is repeated in %v: %w", delay, err))
+			k.cluster.ReportWarning(fmt.Errorf("a snapshot or the pruning has failed, and is repeated in %v: %w", delay, err))
 		}
-		if a.OnSnapshotAttempt != nil {
-			a.OnSnapshotAttempt(err != nil)
+		if k.OnSnapshotAttempt != nil {
+			k.OnSnapshotAttempt(err != nil)
 		}
 		if timers.SleepFor(ctx, delay) != nil {
 			return
