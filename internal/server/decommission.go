@@ -68,7 +68,7 @@ func (s *Server) finishDecommission(cause error) error {
 		return nil
 	}
 	s.config.Logger.Info("decommissioned; deleting the store and the log")
-	return errors.Join(os.RemoveAll(d.getStorePath()), os.RemoveAll(d.getLogPath()))
+	return errors.Join(os.RemoveAll(d.getStorePath()), os.RemoveAll(d.getLogPath()), filesync.SyncDirectory(string(d)))
 }
 
 // reportDraining keeps load balancers away from a draining, isolated or blocked node, until the node
