@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
@@ -184,6 +185,26 @@ func TestSegmentsFarFromTheLastReadingHaveNoRule(t *testing.T) {
 	if changes := w.takeChanges(ended, near, addDuration(2*maxUnconfirmedTime)); !reflect.DeepEqual(changes, []timedConfiguration{{timestamp: near + 1}}) {
 		t.Errorf("changes=%v, expected the removal of the rules at timestamp=%d", changes, near+1)
 	}
+}
+
+func TestSegmentWaitsForASlowReadingThatRemovesItsRule(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rules := []backup.ExpiryRule{{Prefix: []byte("audit/"), AgeMicroseconds: 1e6}}
+		start := client.Timestamp(1) << 60
+		through := start + client.Timestamp((maxUnconfirmedTime/2).Microseconds())<<parakvv1.TimestampNodeBits
+		w := newConfigurationWatcher(&bulk.Cluster{}, nil, &manifest{RecoveryPoint: start, Configuration: backup.Configuration{ExpiryRules: rules}, Runs: []run{{}}})
+		reading := time.AfterFunc(1500*time.Millisecond, func() {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.addChange(start+1, backup.Configuration{})
+			w.hasReading, w.confirmedThrough = true, through
+			close(w.confirmed)
+		})
+		defer reading.Stop()
+		if changes := w.takeChanges(t.Context(), start, through); !reflect.DeepEqual(changes, []timedConfiguration{{timestamp: start + 1}}) {
+			t.Errorf("changes=%v, expected the removal of the rule at timestamp=%d", changes, start+1)
+		}
+	})
 }
 
 func TestPausedProcessChangesNoRuleOrSetting(t *testing.T) {

@@ -218,7 +218,7 @@ func TestUnsafeNodeStatesAreRejected(t *testing.T) {
 	requireRejection(2, directory.NodeDecommissioning, `last active node of zone "b"`)
 	m.downNodes = []kv.NodeID{3}
 	requireRejection(3, directory.NodeDraining, "does not respond")
-	requireRejection(2, directory.NodeDraining, "no majority without node 2")
+	requireRejection(2, directory.NodeDraining, "the system group would have no majority without node 2")
 	requireRejection(4, directory.NodeDecommissioning, "no majority without node 4")
 	m.downNodes = nil
 

@@ -46,6 +46,8 @@ func TestInvalidGrantsNameTheirCause(t *testing.T) {
 		"a:\n  read:\n    - user #1/\n":      "is a YAML comment",
 		"a: {read: [!<!> b/]}":               "starts a YAML tag",
 		"a: {read: [!\u0085 b/]}":            "starts a YAML tag",
+		"a: {read: [!\u2028 b/]}":            "starts a YAML tag",
+		"a: {read: [!\u2029 b/]}":            "starts a YAML tag",
 		"a: {read: [!!binary '']}":           "the prefix is empty",
 		"a: {write: [~]}":                    "the prefix is null",
 		"a: {read: [x]}\na: {read: [y]}":     "already defined",

@@ -25,6 +25,8 @@ so `--at` never had them; the system group's leaseholder now dates them (`TestUn
 `TestRestoreHasNoRuleThatWasRemovedOrRaisedWhileTheBackupWasStopped`, `TestBackupAtAnEarlierTimestampHasNoLaterRule` and
 `TestSegmentsFarFromTheLastReadingHaveNoRule`. An older test expected a rule that was set after `--at`, and now sets it before.
 
+A segment first waited only 0.5 s for its reading, so a slower one let it keep a removed rule (`TestSegmentWaitsForASlowReadingThatRemovesItsRule`).
+
 ## Cost
 
 One more reading per segment. A failed reading delays the recovery point by up to 2 s per segment until the rules are dropped. A restore can have fewer rules than the source. A removal
