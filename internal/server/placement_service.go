@@ -108,11 +108,15 @@ func (s *placementService) SplitRanges(ctx context.Context, request *parakvv1.Sp
 }
 
 func (s *placementService) UpdateSettings(ctx context.Context, changes *parakvv1.PlacementSettings) (*parakvv1.PlacementSettings, error) {
-	if err := placement.CheckSettings(changes); err != nil {
+	d, err := s.getDriver()
+	if err != nil {
+		return nil, err
+	}
+	if err := placement.CheckSettings(d.node.GetDirectory(), changes); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	var settings directory.Settings
-	err := s.changeDirectory(ctx, func(n *node.Node, done func(error)) {
+	err = s.changeDirectory(ctx, func(n *node.Node, done func(error)) {
 		n.EditDirectory(
 			func(current *directory.Directory) (*directory.Directory, error) {
 				next := placement.UpdateSettings(current, changes)

@@ -152,6 +152,7 @@ The [design decisions](../README.md) have their own index.
 - [A rebuild waited for a source whose disk stalled on reads](recovery/rebuild-waits-for-source-with-stalled-disk-reads.md)
 - [A rejected copy cost the original its vote](recovery/rejected-copy-costs-the-original-its-vote.md)
 - [A decommissioned or abandoned node rejoined after damage](recovery/removed-node-rejoins-after-damage.md)
+- [A decommissioned node did not sync the deletion of its data](recovery/decommission-does-not-sync-its-deletion.md)
 - [The original of a moved disk was accepted after a restart](recovery/restarted-original-of-a-file-copy-is-accepted.md)
 - [A stream of rows that its source restarted skipped rows](recovery/restarted-row-stream-skips-rows.md)
 - [A rolling restart turned off the fast failover for minutes](recovery/restarts-disable-fast-failover.md)
@@ -231,6 +232,7 @@ The [design decisions](../README.md) have their own index.
 ## Ranges and placement
 
 - [An abandonment ignored a voter that was under repair](placement/abandon-ignores-voter-under-repair.md)
+- [A large `--groups` stopped the cluster](placement/group-count-has-no-useful-bound.md)
 - [A congested zone kept its leases and served no fresh read](placement/congested-zone-serves-no-fresh-read.md)
 - [A decommission was accepted without disk space for its replicas](placement/decommission-accepted-without-disk-space.md)
 - [A decommission by address removed the wrong node](placement/decommission-by-address-removes-running-node.md)
@@ -394,6 +396,7 @@ The [design decisions](../README.md) have their own index.
 - [An abandonment beside a node of v0.1.1 ended no feed](backup/abandonment-beside-v0.1.1-ends-no-feed.md)
 - [A rollback to v0.1.1 expired restored rows early](backup/rollback-expires-restored-rows.md)
 - [A second restore counted the delay of the first as age](backup/second-restore-counts-the-first-delay.md)
+- [A full location could not be pruned](backup/full-location-cannot-be-pruned.md)
 - [A restore expired the idempotency keys that its runbook relied on](backup/restore-counts-its-delay-as-age.md)
 - [A restore applied expiry rules that the source lacked at its timestamp](backup/restore-applies-rules-of-another-time.md)
 - [A backup that was resumed after a denial omitted the expiry rules](backup/denied-backup-omits-expiry-rules.md)

@@ -23,6 +23,8 @@ const (
 	MaxRangeCount = 1_000_000
 	// DefaultGroupsPerNode is the default number of groups, divided by that of nodes.
 	DefaultGroupsPerNode = 2
+	// MaxGroupsPerNode limits a fixed number of groups, divided by that of nodes. Each replica takes memory and timers outside every budget.
+	MaxGroupsPerNode = 2500
 	// initialVersion is the Version of a new cluster's directory.
 	initialVersion = 1
 )
@@ -56,6 +58,9 @@ func Build(layout Layout) (*Directory, error) {
 	groupCount := cmp.Or(layout.GroupCount, min(len(starts), DefaultGroupsPerNode*len(layout.Nodes)))
 	if groupCount < 0 || groupCount > len(starts) {
 		return nil, fmt.Errorf("group_count=%d must be between 1 and range_count=%d", groupCount, len(starts))
+	}
+	if err := CheckGroupCount(groupCount, len(layout.Nodes)); err != nil {
+		return nil, err
 	}
 	d := &Directory{
 		ClusterID:     layout.ClusterID,
@@ -100,6 +105,14 @@ func Build(layout Layout) (*Directory, error) {
 	}
 	d.buildIndexes()
 	return d, nil
+}
+
+// CheckGroupCount fails if groupCount exceeds MaxGroupsPerNode for each of nodeCount nodes.
+func CheckGroupCount(groupCount, nodeCount int) error {
+	if maximum := MaxGroupsPerNode * nodeCount; groupCount > maximum {
+		return fmt.Errorf("group_count=%d exceeds max_group_count=%d, which is %d for each of node_count=%d", groupCount, maximum, MaxGroupsPerNode, nodeCount)
+	}
+	return nil
 }
 
 // placeGroup returns the data group with the index. Equal zones form disjoint triples, and

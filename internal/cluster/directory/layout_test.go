@@ -92,6 +92,7 @@ func TestInvalidLayoutIsRejected(t *testing.T) {
 		"max_range_count":  {Nodes: makeNodes(3), RangeCount: MaxRangeCount + 1},
 		"group_count=3":    {Nodes: makeNodes(3), RangeCount: 2, GroupCount: 3},
 		"group_count=-1":   {Nodes: makeNodes(3), GroupCount: -1},
+		"max_group_count":  {Nodes: makeNodes(3), RangeCount: 20_000, GroupCount: 3*MaxGroupsPerNode + 1},
 		"are both set":     {Nodes: makeNodes(3), RangeCount: 2, SplitKeys: [][]byte{{1}}},
 		"split key 2: key": {Nodes: makeNodes(3), SplitKeys: [][]byte{{1}, nil}},
 	} {

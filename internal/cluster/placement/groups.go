@@ -24,13 +24,16 @@ type merge struct {
 // CountDesiredGroups returns the number of data groups that placement aims for. It
 // counts a lost node too, because that is usually replaced.
 func CountDesiredGroups(d *directory.Directory) int {
-	memberCount := 0
+	return min(len(d.Ranges), cmp.Or(int(d.Settings.FixedGroupCount), directory.DefaultGroupsPerNode*countMembers(d)))
+}
+
+func countMembers(d *directory.Directory) (memberCount int) {
 	for index := range d.Nodes {
 		if d.Nodes[index].IsMember() {
 			memberCount++
 		}
 	}
-	return min(len(d.Ranges), cmp.Or(int(d.Settings.FixedGroupCount), directory.DefaultGroupsPerNode*memberCount))
+	return memberCount
 }
 
 // assignGroups adds or merges groups to reach the desired count, and gives each

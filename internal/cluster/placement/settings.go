@@ -15,18 +15,15 @@ const (
 	maxByteSetting = 1 << 40
 )
 
-// CheckSettings returns an error for each value that is out of bounds.
-func CheckSettings(changes *parakvv1.PlacementSettings) error {
+// CheckSettings returns an error for each value that is out of bounds for the cluster of current.
+func CheckSettings(current *directory.Directory, changes *parakvv1.PlacementSettings) error {
 	checkBytes := func(name string, value *uint64) error {
 		if value != nil && (*value < minByteSetting || *value > maxByteSetting) {
 			return fmt.Errorf("%s=%d must be between %d and %d", name, *value, minByteSetting, uint64(maxByteSetting))
 		}
 		return nil
 	}
-	var groupCountErr error
-	if changes.GetFixedGroupCount() > directory.MaxRangeCount {
-		groupCountErr = fmt.Errorf("fixed_group_count=%d exceeds max_range_count=%d", changes.GetFixedGroupCount(), directory.MaxRangeCount)
-	}
+	groupCountErr := directory.CheckGroupCount(int(changes.GetFixedGroupCount()), countMembers(current))
 	return errors.Join(checkBytes("max_range_bytes", changes.MaxRangeBytes), checkBytes("copy_bytes_per_second", changes.CopyBytesPerSecond), groupCountErr)
 }
 
