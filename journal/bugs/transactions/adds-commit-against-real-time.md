@@ -70,3 +70,25 @@ An interactive add that is older would need a clock request after the commit, so
 A valid value has come from a node, so the wait is at most the lag between two nodes, less the client's round trip. It also holds with frozen clocks, and across keys.
 
 **Still open.** Between unrelated clients, the first and third proofs assume that monotonic clocks run, within 5%. The third also takes the directory's voters for the group's, which they are not during a replica move.
+
+## Without an assumption about clocks
+
+**A lower bound.** `spec/frozenclock` has no protocol. The transfer's other group has served a read at any timestamp, so the transfer commits above it. A later add that asks only
+its own group is ordered only if that group has heard of the timestamp. In 238,362 executions, the coordinator knows that after three message delays at the earliest, and has committed after two.
+No protocol therefore acknowledges every transfer in one round trip. An add could instead ask every group, or wait for the pending adds, but then a hot account depends on other groups, or takes the second round itself.
+
+**An attempt.** The bound leaves room for a protocol that is slow only while clocks differ. A frame whose clock has passed the commit timestamp is a proof without any rate, and
+under load such frames arrive anyway. e3f036f5 waits up to 2 ms for one from each leaseholder of an add, then sends the clock request, and drops the third proof. The next commit removes it.
+
+`commitbench` has nine nodes in virtual time and a round trip of 2 ms between zones. Latencies of a transfer, in ms:
+
+| Transfers/s | Mean before | With frames | p99 before | With frames |
+|--:|--:|--:|--:|--:|
+| 100 | 2.79 | 3.50 | 4.69 | 6.39 |
+| 1,000 | 2.87 | 3.79 | 3.35 | 9.02 |
+| 10,000 | 3.12 | 3.83 | 3.40 | 9.59 |
+| 50,000 | 3.10 | 3.12 | 3.43 | 3.74 |
+
+It is nearly free only while every link is busy. Otherwise the follower has acknowledged the Prepare, and the leaseholder has no reason to send a frame. The frozen script no longer shows an inversion,
+but only because its commit becomes ambiguous. So does a committed transfer beside any unreachable group of its adds, and `GetOutcome` fails: two more tests of the order failed that way.
+The attempt was rejected, and the entry is now an inherent limit. It was not measured on 60 nodes.

@@ -29,3 +29,9 @@ clock probe each second. A leaseholder answers a write whose deadline is nearer 
 
 Those nodes see the same messages at the same clock readings as without the freeze, when a read merely arrives just before a timely write. To tell the two apart, they would have to ask a process that
 was not frozen, and only the writer's client is certain to be one. Every commit to a recently read key would then need a second round, to its client.
+
+`spec/frozenclock` checks that argument without a protocol. In 15,576 executions in which the client still waits and its write arrives after a read, the cluster can
+exclude an earlier report of ambiguity in exactly the 4,129 with a round trip to the client after that read. In the other 11,447, it must abort a timely
+transfer or risk this answer. A unary gRPC caller cannot be asked at all. So the entry is now an inherent limit of a commit in one round trip.
+
+The model bounds no delay. A read that first waited longer than any timely write's transit would tell the cases apart, but the cluster accepts a write for its whole timeout. That was not built.
