@@ -127,6 +127,8 @@ The [design decisions](../README.md) have their own index.
 - [A wrong copy became a leaseholder](replication/wrong-copy-becomes-a-leaseholder.md)
 - [Key lists could delete the last copy of a row](replication/key-lists-delete-the-last-copy-of-a-row.md)
 - [A row on which the replicas were known to differ was served](replication/unresolved-row-is-served.md)
+- [A catch-up deletes the last copy of a row](replication/key-list-deletes-the-last-copy.md)
+- [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)
 - [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)
 
 ## Restarts, copies and lost nodes

@@ -14,9 +14,12 @@ import (
 // The progress of a copy is a row of metadata. It follows the rows of its streams and of the applied
 // entries in the write buffer, so those are durable whenever it is.
 
-// v0.1.1 would serve the rows of the parts that it finds under its prefix "copy/", although they may be unchecked, or
+// v0.1.1 would serve the rows of the parts that it finds under its prefix, although they may be unchecked, or
 // have keys that a key list omits. With other prefixes, it copies them again after a rollback.
 const copyProgressPrefix, checkProgressPrefix = "copy-streams/", "copy-check/"
+
+// legacyProgressPrefix is that of v0.1.1.
+const legacyProgressPrefix = "copy/"
 
 // A flush saves the progress. Each adds a sorted run, so the interval grows by half within these bounds. A crash then
 // loses at most a third of the time, and a node that restarts often saves often.
@@ -49,8 +52,19 @@ func (r *Replica) readMetadata(prefix string, value codec.Value) error {
 func (l *Loader) restoreCopyProgress() (err error) {
 	for _, r := range l.replicas {
 		if r.rowGaps != nil {
-			err = errors.Join(err, r.readMetadata(copyProgressPrefix, &r.receiver.progress), r.readMetadata(checkProgressPrefix, &r.receiver.checker.progress))
+			err = errors.Join(err, r.readMetadata(copyProgressPrefix, &r.receiver.progress), r.readMetadata(checkProgressPrefix, &r.receiver.checker.progress), r.discardOutdatedCheck())
 		}
+	}
+	return err
+}
+
+// discardOutdatedCheck restarts the comparison if v0.1.1 has imported rows since, whose key lists may have deleted compared ones.
+func (r *Replica) discardOutdatedCheck() error {
+	key := r.makeMetadataKey(legacyProgressPrefix)
+	_, found, err := r.host.config.Store.GetMetadata(key)
+	if found {
+		r.deleteProgress(&r.receiver.checker.progress)
+		r.host.session.DeleteMetadata(key)
 	}
 	return err
 }

@@ -27,7 +27,9 @@ A dispute now names the replicas that differed, and the agreement of any others 
 The search for the same mistake found two more places. The comparison of a copy knew of a differing row, but left it to the next pass. And a replica that lacked a row
 served it until its repair if every other one was incomplete too. Both now record disputes.
 
-**Cost.** A request tests whether a slice is empty. The keys of unresolved rows are unavailable, and so is a backup. Beyond 16,384 disputes, neighbors are joined, so healthy keys between them fail too.
+**Cost.** A request tests whether a slice is empty. `commitbench` has the same 6 allocations, 29.68 messages and 3,100 µs per transfer before and after. Its CPU time on a shared
+machine was 249 to 356 µs before and 268 to 324 µs after, in three alternating runs.
+The keys of unresolved rows are unavailable, and so is a backup. Beyond 16,384 disputes, neighbors are joined, so healthy keys between them fail too.
 
 **Tests.** `hazards/dispute_test.go`. With the gate closed, all of its tests but the one of a put fail. `TestVerificationDoesNotRestoreARowWhoseDeletionWasCollected` now expects the refusal before the decision.
 On the three processes, the get, the scan, the put and the backup fail with the key's name, also after a kill of all nodes and a lease move. Another key serves, and `--keep rows` brings back 100.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -285,6 +286,49 @@ func TestCatchUpFromAReplicaThatLacksARowRevealsTheDifference(t *testing.T) {
 	s.runFor(quietPeriod)
 	s.requireVerification(savingsSpan, verification.KeepRows, 3, 0)
 	s.readFromEachReplica(func() { s.requireSuccess(s.checkSavings()) })
+}
+
+// The two others hold exactly what they would after a deletion of the row that they have collected.
+func TestCatchUpKeepsTheLastCopyOfARowBeforeAnyVerification(t *testing.T) {
+	s := startScriptWithCollection(t)
+	leader, follower, complete := s.getInitialMembers(bob)
+	s.missCollectedDeletion(complete, "bob/temporary")
+	leader.ClearRows(savingsSpan)
+	follower.ClearRows(savingsSpan)
+	s.restartHosts(complete)
+	s.awaitEvent("snapshot_state_installed")
+	s.runFor(stepTimeout)
+	_, err := s.observer.RunVerification(savingsSpan, verification.KeepRows)
+	s.requireSuccess(err)
+	testcheck.ExpectFailure(t, "A long absence can delete the last copy of a row that an earlier release lost twice", s.checkSavings())
+}
+
+// The edit stands for a comparison that had passed the keys, a rollback, and a stream of v0.1.1 whose key list omitted them.
+func TestCopyComparesAgainWhatV011HasImportedAfterARollback(t *testing.T) {
+	s, lagging := startLaggingScript(t)
+	comparisons := s.holdMessages(messages{class: verificationMessages.class, from: lagging})
+	s.restartHosts(lagging)
+	s.awaitEvent("snapshot_state_installed")
+	s.runFor(stepTimeout)
+	progressBySuffix := map[string][]byte{}
+	s.requireSuccess(lagging.ScanMetadata(fmt.Appendf(nil, "copy-streams/%d/", s.findGroup(bob)), func(key, value []byte) error {
+		progressBySuffix[strings.TrimPrefix(string(key), "copy-streams/")] = bytes.Clone(value)
+		return nil
+	}))
+	requireEqual(s, "progress_count", len(progressBySuffix), 1)
+	lagging.ClearRows(kv.MakePointSpan([]byte(bob + "/1")))
+	lagging.EditStore(func(session *mvcc.Session) {
+		for suffix, progress := range progressBySuffix {
+			session.PutMetadata([]byte("copy-check/"+suffix), progress)
+			session.PutMetadata([]byte("copy/"+suffix), progress)
+		}
+	})
+	killHosts(lagging)
+	comparisons.dropMessages()
+	s.restartHosts(lagging)
+	s.awaitClosedRowGaps(lagging)
+	s.requireFilledReplica(lagging)
+	s.requireSuccess(lagging.ScanMetadata([]byte("copy/"), func(key, _ []byte) error { return fmt.Errorf("the store has key=%q", key) }))
 }
 
 func startScriptWithCollection(t *testing.T) *script {

@@ -15,6 +15,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
 
 func (s *script) requireDisputeError(failure *parakvv1.Error, key string) {
@@ -29,9 +30,9 @@ func (c call) requireDispute(key string) {
 	c.script.requireDisputeError(c.awaitResponse().GetError(), key)
 }
 
-func replaceValue(host *simulation.Host, key string, timestamp hlc.Timestamp) {
+func replaceSavingsValue(host *simulation.Host, timestamp hlc.Timestamp) {
 	host.EditStore(func(session *mvcc.Session) {
-		session.Put([]byte(key), kv.Version{Timestamp: timestamp, Exists: true, Value: []byte("999")})
+		session.Put([]byte(bobSavings), kv.Version{Timestamp: timestamp, Exists: true, Value: []byte("999")})
 	})
 }
 
@@ -70,7 +71,7 @@ func TestTransactionThatHasReadAnUnresolvedRowDoesNotCommit(t *testing.T) {
 			s := startScript(t)
 			createdAt := s.commitBatch(makePut(bobSavings, "0"))
 			s.waitUntilConverged()
-			replaceValue(s.awaitLeaseholder(bob).Host, bobSavings, createdAt)
+			replaceSavingsValue(s.awaitLeaseholder(bob).Host, createdAt)
 			reader := s.beginTransaction(s.coordinator, alice)
 			read(reader).awaitSuccess()
 			s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
@@ -100,8 +101,8 @@ func TestUnresolvedRowOutlastsTheReplicaWithItsRightValue(t *testing.T) {
 	createdAt := s.commitBatch(makePut(bobSavings, "0"))
 	s.waitUntilConverged()
 	leader, follower, replaced := s.getInitialMembers(bob)
-	replaceValue(leader, bobSavings, createdAt)
-	replaceValue(follower, bobSavings, createdAt)
+	replaceSavingsValue(leader, createdAt)
+	replaceSavingsValue(follower, createdAt)
 	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
 	crashHosts(replaced)
 	s.listReplica(s.observer)
@@ -132,7 +133,7 @@ func TestUnresolvedOldVersionLeavesTheNewerOnesReadable(t *testing.T) {
 	newestAt := s.commitBatch(makePut(bobSavings, "7"))
 	s.commitBatch(makeTransfer(0)...)
 	s.waitUntilConverged()
-	replaceValue(s.awaitLeaseholder(bob).Host, bobSavings, createdAt)
+	replaceSavingsValue(s.awaitLeaseholder(bob).Host, createdAt)
 	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
 
 	s.submitGetAt(createdAt, bobSavings).requireDispute(bobSavings)
@@ -216,7 +217,7 @@ func TestExpirySkipsOnlyAnUnresolvedRow(t *testing.T) {
 	s := startScript(t)
 	createdAt := s.commitBatch(makePut(bobSavings, "0"), makePut("bob/z", "1"))
 	s.waitUntilConverged()
-	replaceValue(s.awaitLeaseholder(bob).Host, bobSavings, createdAt)
+	replaceSavingsValue(s.awaitLeaseholder(bob).Host, createdAt)
 	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
 	s.setExpiryRule(expiryAge)
 	s.awaitDeletion("bob/z")
@@ -231,7 +232,7 @@ func TestUnresolvedRowIsRefusedOnlyAfterTheFinalization(t *testing.T) {
 	createdAt := s.commitBatch(makePut(bobSavings, "0"))
 	s.waitUntilConverged()
 	leader := s.awaitLeaseholder(bob).Host
-	replaceValue(leader, bobSavings, createdAt)
+	replaceSavingsValue(leader, createdAt)
 	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
 	s.requireSuccess(leader.ScanMetadata([]byte("disputes/"), func(key, _ []byte) error { return fmt.Errorf("the store has key=%q", key) }))
 
@@ -239,4 +240,26 @@ func TestUnresolvedRowIsRefusedOnlyAfterTheFinalization(t *testing.T) {
 	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
 	s.submitGet(bobSavings).requireDispute(bobSavings)
 	s.requireVerification(savingsSpan, verification.KeepRows, 1, 0)
+}
+
+func TestMoreUnresolvedRowsThanDisputesAreAllRefusedUntilTheDecision(t *testing.T) {
+	const batchCount, batchSize = 20, dispute.MaxDisputeCount / 16
+	s := startScriptWithShortRetention(t)
+	for index := range batchCount {
+		s.commitBatch(makePuts(fmt.Sprintf("bob/lost/%02d", index), batchSize, "1")...)
+	}
+	s.commitBatch(makePut("bob/temporary", "1"))
+	s.collectDeletion("bob/temporary")
+	span := kv.MakePrefixSpan([]byte("bob/lost/"))
+	s.awaitLeaseholder(bob).Host.ClearRows(span)
+	s.requireVerification(span, verification.KeepNeither, 0, batchCount*batchSize)
+	for index := range batchCount {
+		key := fmt.Sprintf("bob/lost/%02d/%d", index, 50*index+1)
+		s.submitGet(key).requireDispute(key)
+	}
+	s.commitBatch(makeTransfer(1)...)
+
+	s.requireVerification(span, verification.KeepRows, batchCount*batchSize, 0)
+	requireEqual(s, "has_difference", s.awaitLeaseholder(bob).HasDifference, false)
+	s.submitGet("bob/lost/07/9").requireRows("bob/lost/07/9=1")
 }
