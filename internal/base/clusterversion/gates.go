@@ -19,6 +19,9 @@ const DisputedRows Gate = 2
 // PackedEntries lets a log entry code the fields of its commands as differences from earlier ones.
 const PackedEntries Gate = 2
 
+// StampWaivers lets a new leaseholder pass an undecided inherited add, once its coordinator has taken over the ordering.
+const StampWaivers Gate = 2
+
 // Rehearsal is the gate of a version that no release supports. Tests upgrade to it, so that
 // the procedure is exercised before a release depends on it.
 const Rehearsal = Gate(Latest + 1)

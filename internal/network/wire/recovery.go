@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
@@ -34,6 +35,8 @@ type Push struct {
 	ReadTimestamp hlc.Timestamp
 	// BlockedKey, if set, only reports that a request of any priority waits for the lock on that key.
 	BlockedKey []byte
+	// BlocksAdds, with IsAwaited, reports that adds wait for an inherited add. It asks for Progress.HasWaivedStamps unless the commit is near.
+	BlocksAdds bool
 }
 
 func (*Push) GetKind() Kind { return KindPush }
@@ -46,14 +49,26 @@ func (m *Push) Code(c *codec.Codec) {
 	c.Bool(&m.NeedsResolution)
 	codec.Uint(c, &m.ReadTimestamp)
 	c.Bytes(&m.BlockedKey)
+	codeWaiverFlag(c, &m.BlocksAdds)
+}
+
+// codeWaiverFlag clears the flag of a reused message that lacks it.
+func codeWaiverFlag(c *codec.Codec, flag *bool) {
+	if c.HasGate(clusterversion.StampWaivers) {
+		c.Bool(flag)
+	} else if c.IsDecoding() {
+		*flag = false
+	}
 }
 
 // Progress tells a leaseholder that a transaction has committed at Timestamp, or else that it can
-// commit only above Timestamp, which is the ReadTimestamp of a Push. Without either, it only responds to a relayed Push.
+// commit only above Timestamp, which is the ReadTimestamp of a Push. Without any of its fields, it only responds to a relayed Push.
 type Progress struct {
 	ID          kv.TransactionID
 	IsCommitted bool
 	Timestamp   hlc.Timestamp
+	// HasWaivedStamps means that the coordinator will not acknowledge a commit by the clock that stamped its adds.
+	HasWaivedStamps bool
 }
 
 func (*Progress) GetKind() Kind { return KindProgress }
@@ -62,6 +77,7 @@ func (m *Progress) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	c.Bool(&m.IsCommitted)
 	codec.Fixed(c, &m.Timestamp)
+	codeWaiverFlag(c, &m.HasWaivedStamps)
 }
 
 // Stale tells a leaseholder that the coordinator does not know the transaction, or is cut off from one of its groups.

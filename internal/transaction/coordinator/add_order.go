@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 	"github.com/lemonfield-pay/parakv/internal/transaction/router"
 )
@@ -18,7 +19,8 @@ import (
 // that each later add on its keys is stamped above it. Its record and its resolution do not wait.
 //
 //  1. The clock that stamped the add has passed the commit timestamp, which is within locktable.AddOrderWindow of the
-//     stamp. A later leaseholder, whose clock is unknown, stamps no add in that window without knowing the outcome.
+//     stamp. A later leaseholder, whose clock is unknown, stamps no add in that window without knowing the outcome,
+//     or that the coordinator has waived this proof.
 //  2. The leaseholder has responded to a request that carried the commit timestamp. Its successors start above that.
 //  3. The clocks of a majority of the group passed the commit timestamp over a lease ago. A leaseholder has heard from one since.
 //
@@ -63,8 +65,22 @@ func (t *transaction) renewOldAdds() {
 	}
 }
 
+// scheduleStampWaiver lets a new leaseholder pass the adds of a transaction that is still undecided after one more round.
+// That commit then takes two round trips longer, instead of stopping all adds on its keys for locktable.AddOrderWindow.
+func (c *Coordinator) scheduleStampWaiver(id kv.TransactionID, to awaitingGroup) {
+	c.runAt(c.context.Now+c.context.Liveness.GetRoundTime(), func() {
+		if t := c.transactions[id]; t != nil && t.getState() != commitstate.Committed {
+			t.hasWaivedStamps = true
+			t.sendProgress(to, wire.Progress{HasWaivedStamps: true})
+		}
+	})
+}
+
 // getResponseTime returns the monotonic time from which proof 1 holds for all adds, or noDeadline if it never does.
 func (t *transaction) getResponseTime() (dueAt time.Duration) {
+	if t.hasWaivedStamps {
+		return noDeadline
+	}
 	if t.machine.CountUnreplicated() > 0 {
 		return noDeadline // A recovery has committed the transaction, and a stamp is unknown.
 	}

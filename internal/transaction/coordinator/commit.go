@@ -23,6 +23,8 @@ type commitState struct {
 	machine      commitstate.Machine
 	lastSequence command.Sequence
 	addStamps    []addStamp
+	// hasWaivedStamps is set once a leaseholder may have been told that addStamps will prove nothing.
+	hasWaivedStamps bool
 	// afterTimestamp is the client's after_timestamp until the clock has passed it, and otherwise zero.
 	afterTimestamp hlc.Timestamp
 	// isResponseHeld is set from the commit until its response, during which the transaction keeps its steps and keys.

@@ -111,6 +111,8 @@ func (t *transaction) reportProgress(to awaitingGroup, push *wire.Push) {
 	}
 	if t.getState() == commitstate.Committed {
 		t.reportCommit()
+	} else if push.BlocksAdds {
+		t.scheduleStampWaiver(t.meta.ID, to)
 	}
 }
 

@@ -30,6 +30,8 @@ type progress struct {
 	unappliedLockCount                 int32
 	// isStaged is set once a Prepare has shown that the transaction is no longer open.
 	isStaged, isOutcomeRequested, isResolutionRequested bool
+	// hasBlockedAdds is set once the coordinator was told so, and hasWaivedStamps by its wire.Progress.
+	hasBlockedAdds, hasWaivedStamps bool
 }
 
 // HandleProgress lets the reads pass that waited for the transaction.
@@ -42,6 +44,9 @@ func (l *Leaseholder) HandleProgress(message *wire.Progress) {
 	case message.IsCommitted:
 		l.learnCommit(p, message.Timestamp)
 		l.markCommitted(p)
+	case message.HasWaivedStamps:
+		p.hasWaivedStamps = true
+		l.locks.WakeWaiters(&p.Owner)
 	case message.Timestamp != 0:
 		p.raiseRequestedAt, p.raiseAwaitedSince = 0, 0
 		l.locks.RaiseCommitTimestamp(&p.Owner, message.Timestamp)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
 )
 
 var voteReplies = matchRaftType(raftpb.MsgVoteResp)
@@ -70,4 +71,59 @@ func TestGroupElectsAnotherLeaderIfTheSuccessorMissesTheLastEntry(t *testing.T) 
 	requireBelow(s, "outage", s.cluster.Now()-startedAt, 100*time.Millisecond)
 	lost.dropMessages()
 	s.requireBalances(90, 110)
+}
+
+// maxInheritedAddWait is a few rounds, and far below locktable.AddOrderWindow.
+const maxInheritedAddWait = 30 * time.Millisecond
+
+func TestUndecidedAddDelaysTheAddsAtASuccessorByAFewRounds(t *testing.T) {
+	for name, startAdd := range map[string]func(*script) (finish func()){
+		"open": func(s *script) func() {
+			open := s.beginTransaction(s.coordinator, alice).submitWrites(makeAdd(bob, 10))
+			return func() { open.submitCommit(makeAdd(alice, -10)).requireCommit() }
+		},
+		"staged": func(s *script) func() {
+			alicePrepares := s.holdMessages(messages{class: prepares, key: alice})
+			staged := s.submitBatch(s.coordinator, makeTransfer(10)...)
+			return func() {
+				alicePrepares.releaseMessages()
+				staged.requireCommit()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			finish := startAdd(s)
+			s.awaitLockCount(bob, 1)
+			s.moveLease(bob)
+			second := s.submitBatch(s.rival, makeAdd(bob, 1))
+			second.requireCommit()
+			requireBelow(s, "latency", second.Completed-second.Submitted, maxInheritedAddWait)
+			finish()
+			s.requireBalances(90, 111)
+		})
+	}
+}
+
+// The successor's clock lags, and it no longer waits for the first add when that commits.
+func TestAddsOnOneKeyKeepTheirOrderAfterTheSuccessorHasPassedAnUndecidedAdd(t *testing.T) {
+	s := startScript(t)
+	s.setWallClockOffsets(-time.Hour)
+	successor, _, _ := s.getInitialMembers(carol)
+	s.delayFramesTo(successor, 15*time.Millisecond)
+	s.stepClusterTime(failoverClockStep)
+	s.submitBatch(s.coordinator, makeTransfer(1)...).requireCommit()
+	s.runFor(quietPeriod)
+
+	// Its resolution would end the window, and carry the coordinator's clock.
+	s.holdMessages(messages{class: resolutions, key: bob})
+	alicePrepares := s.holdMessages(messages{class: prepares, key: alice})
+	first := s.submitBatch(s.coordinator, makeTransfer(1)...)
+	s.awaitLockCount(bob, 1)
+	s.transferLease(bob, successor)
+	s.submitBatch(successor, makeAdd(bob, 1)).requireCommit()
+	requireBelow(s, "first_age", s.cluster.Now()-first.Submitted, locktable.AddOrderWindow-20*time.Millisecond)
+	alicePrepares.releaseMessages()
+	firstTimestamp := first.requireCommit()
+	requireBelow(s, "first_timestamp", firstTimestamp, s.submitBatch(successor, makeAdd(bob, 1)).requireCommit())
 }
