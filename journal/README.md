@@ -43,6 +43,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [The fastest two of three](replication/fastest-two-of-three.md)
 - [Leases and time](replication/leases-and-time.md)
 - [Node identity](replication/node-identity.md)
+- [A planned lease move costs under three rounds](replication/planned-lease-moves.md)
 - [A refused dial ends a promise](replication/refused-dial-ends-a-promise.md)
 - [The cost of replication and apply](replication/replication-and-apply.md)
 - [Two zones' reports of silence declare a failure](replication/reported-silence.md)

@@ -43,6 +43,13 @@ func generateMessages(random *rand.Rand) []Message {
 					}
 				}
 			}
+			// Version 1 lacks these fields.
+			if push, isPush := message.(*Push); isPush {
+				push.BlocksAdds = false
+			}
+			if progress, isProgress := message.(*Progress); isProgress {
+				progress.HasWaivedStamps = false
+			}
 			messages = append(messages, message)
 		}
 	}
