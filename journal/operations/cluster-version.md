@@ -55,3 +55,26 @@ added; `TestRaisedRetentionReportsCollectedDataAsExpired` covers a replica that 
 - `BenchmarkRollingUpgrade` at 20,000 transfers/s, 9 nodes on 32 cores, commit 16f370d: no failure in three runs of 27 restarts each. The slowest
   transfer took 80, 55 and 41 ms, the p99 was 15.6, 14.5 and 14.5 ms, and the finalization took 1.4, 0.2 and 0.5 s.
 - The cost of the envelope's version byte on the transfer's path was not measured by itself.
+
+## The first real version
+
+v0.2.0 has cluster version 2, and still writes 1. The mechanism needed no change, but the tests had assumed that the latest version is the first.
+
+- The simulation had one pair of releases: the present one and the rehearsal. A cluster now has an initial version, from which both
+  releases follow. A third of the seeds start at version 1, and each script of an upgrade runs from 1 and from 2.
+- Version 2 shifts the simulation's timing, which exposed two scripts that passed by their seed. A joining host asked itself with a chance of
+  one in ten, and then waited 500 ms. `TestAbandonmentEndsTheEarlierSnapshots` took a timestamp from a clock that led the group's by 50 µs at the
+  instant of the abandonment, and failed for 1 of 12 seeds at version 1 too. No lost commit is that recent, so it now reads the group's clocks.
+- Each earlier fixture must open at version 1, and is then finalized and written again.
+
+These ran with the real binaries of v0.1.1 (17f167f2) and v0.1.2 (b943da1c) against dec46fdc, on four shared cores:
+
+| Procedure | v0.1.1 | v0.1.2 |
+|---|---|---|
+| `chaos --scenario upgrade --nodes 3 --ranges 120 --rate 300 --duration 4s` | 9,917 commits | 8,665 commits |
+| Under the earlier binary's `bench --rate 500 --audit`, with a kill at each restart: forward, join a node, back, forward, finalize, kill all and restart | 29,996 commits | 29,688 commits |
+| The earlier binary on a finalized directory, after a clean stop and after a kill | Exits, and changes no file | The same |
+| Its backup into a cluster of version 2, and a backup of version 2 into its cluster | Restored | Restored |
+| A standby and then its primary are rolled and finalized under load, and the standby is promoted | Not run | The same 36,245 rows |
+
+No request failed or stayed ambiguous, and no check found a violation.

@@ -103,6 +103,9 @@ var minPathCounts = map[string]uint64{
 	"event.version_collected":                 500,
 	"event.write_expired":                     20,
 	"event.write_fenced":                      5,
+	"fault.upgrade_from_version_1":            1,
+	"fault.no_upgrade_from_version_1":         1,
+	"fault.no_upgrade_from_version_2":         1,
 	"fault.boundary_removal":                  10,
 	"event.write_replayed":                    2,
 }

@@ -72,7 +72,12 @@ func (r *run) sampleUpgrade() bool {
 	if r.cluster.GetInitialVersion() < clusterversion.Latest {
 		chance = 0.6
 	}
-	return r.operatorRandom.sampleChance(chance)
+	hasUpgrade, path := r.operatorRandom.sampleChance(chance), "no_upgrade_from_version_"
+	if hasUpgrade {
+		path = "upgrade_from_version_"
+	}
+	r.injector.faultCounts[fmt.Sprint(path, r.cluster.GetInitialVersion())]++
+	return hasUpgrade
 }
 
 // executeUpgradeRound runs an upgrade during a round of load and faults, and then completes it.
@@ -129,7 +134,7 @@ func (r *run) disturbFinalization() {
 		host.StartFinalization(func(err error) {
 			c.tracer.writeLine("%v finalized error=%v", host, err)
 			if err == nil {
-				r.injector.faultCounts["finalization"]++
+				r.injector.faultCounts[fmt.Sprint("finalization_of_version_", c.GetNextVersion())]++
 			} else {
 				r.injector.faultCounts["finalization_refused"]++
 			}
