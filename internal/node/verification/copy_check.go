@@ -54,7 +54,7 @@ func (v *Verifier) CheckCopy(check replica.CopyCheck, done func(replica.CopyChec
 	}
 	s.callReplicas(func(int) request { return request{generation: capabilityProbe} }, func() {
 		s.isLegacy = !s.responses[referenceIndex].isExtended
-		s.inheritDisputes(s.compareNextPage)
+		s.exchangeDisputes(s.compareNextPage)
 	})
 }
 

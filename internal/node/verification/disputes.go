@@ -133,22 +133,17 @@ func (s *voterSet) hasDisputes() bool {
 	return slices.ContainsFunc(s.responses, func(r *response) bool { return r != nil && r.hasDisputes })
 }
 
-// inheritDisputes gives the copy those of its reference, whose rows it is about to have. It then calls done.
-func (s *copyStep) inheritDisputes(done func()) {
-	if !s.responses[referenceIndex].hasDisputes {
+// exchangeDisputes gives the copy and its reference each other's, because they are about to have the same rows. It then calls done.
+func (s *copyStep) exchangeDisputes(done func()) {
+	if !s.responses[copyIndex].hasDisputes && !s.responses[referenceIndex].hasDisputes {
 		done()
 		return
 	}
-	callOne := func(called int, r *disputeRequest, onResponses func()) {
-		s.callReplicas(func(index int) request {
-			if index != called {
-				return request{}
-			}
-			return request{disputes: r}
-		}, onResponses)
-	}
-	callOne(referenceIndex, &disputeRequest{listedKeys: &rowcodec.AllRows}, func() {
-		callOne(copyIndex, &disputeRequest{update: dispute.Update{Added: s.responses[referenceIndex].disputes.ListDisputes()}}, done)
+	s.callReplicas(func(int) request { return request{disputes: &disputeRequest{listedKeys: &rowcodec.AllRows}} }, func() {
+		added := slices.Concat(s.responses[copyIndex].disputes.ListDisputes(), s.responses[referenceIndex].disputes.ListDisputes())
+		s.callReplicas(func(int) request {
+			return request{disputes: &disputeRequest{update: dispute.Update{Added: added}, needsFlush: true}}
+		}, done)
 	})
 }
 

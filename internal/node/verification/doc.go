@@ -34,7 +34,7 @@
 //   - V9. An unresolved row is a dispute of every replica, and a row that a replica lacks is one of that replica until
 //     its repair. A pass ends them page by page. If it lacks one of the replicas that differed, it ends only
 //     those that it repairs or the operator decides.
-//   - V10. A copy takes the disputes of its reference before it compares any row.
+//   - V10. A copy and its reference take each other's disputes before they compare any row.
 //
 // # Routes
 //

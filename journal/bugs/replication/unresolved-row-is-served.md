@@ -27,6 +27,9 @@ A dispute now names the replicas that differed, and the agreement of any others 
 The search for the same mistake found two more places. The comparison of a copy knew of a differing row, but left it to the next pass. And a replica that lacked a row
 served it until its repair if every other one was incomplete too. Both now record disputes.
 
+At first only the copy took the disputes of its reference. A voter that had missed the finding could then confirm the copy and serve the row, so the two now exchange them.
+`TestReferenceLearnsOfARowOnWhichItsCopyHasDiffered` failed before.
+
 **Cost.** A request tests whether a slice is empty. `commitbench` has the same 6 allocations, 29.68 messages and 3,100 µs per transfer before and after. Its CPU time on a shared
 machine was 249 to 356 µs before and 268 to 324 µs after, in three alternating runs.
 The keys of unresolved rows are unavailable, and so is a backup. Beyond 16,384 disputes, neighbors are joined, so healthy keys between them fail too.

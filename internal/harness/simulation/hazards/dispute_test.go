@@ -263,3 +263,21 @@ func TestMoreUnresolvedRowsThanDisputesAreAllRefusedUntilTheDecision(t *testing.
 	requireEqual(s, "has_difference", s.awaitLeaseholder(bob).HasDifference, false)
 	s.submitGet("bob/lost/07/9").requireRows("bob/lost/07/9=1")
 }
+
+// The copy differs from the leader, and then equals the voter that has missed that finding.
+func TestReferenceLearnsOfARowOnWhichItsCopyHasDiffered(t *testing.T) {
+	s := startScriptWithCollection(t)
+	leader, damaged, lagging := s.getInitialMembers(bob)
+	s.missCollectedDeletion(lagging, "bob/temporary")
+	damaged.ClearRows(savingsSpan)
+	missed := s.holdMessages(messages{class: verificationMessages.class, to: damaged})
+	s.restartHosts(lagging)
+	s.requireSuccess(s.cluster.RunUntil(stepTimeout, func() bool { return s.inspectReplica(bob, leader).HasDifference }))
+	s.runFor(quietPeriod)
+	missed.dropMessages()
+	s.awaitClosedRowGaps(lagging)
+	s.transferLease(bob, damaged)
+	s.submitGet(bobSavings).requireDispute(bobSavings)
+	s.requireEventCount("group_verified", 0)
+	s.requireVerification(savingsSpan, verification.KeepRows, 3, 0)
+}
