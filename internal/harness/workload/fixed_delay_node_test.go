@@ -120,7 +120,7 @@ func pollStreams(accepted <-chan *fixedDelayStream) {
 
 // readRequests relies on the order of the client's fields: ID, timeout and body.
 func (s *fixedDelayStream) readRequests() {
-	const getFieldNumber = 4
+	const requestsFieldNumber, getFieldNumber = 1, 4
 	byteCount, err := poller.ReadDescriptor(s.descriptor, s.input[len(s.input):cap(s.input)])
 	if err != nil {
 		return
@@ -132,8 +132,8 @@ func (s *fixedDelayStream) readRequests() {
 			break
 		}
 		frame := remaining[parakvv1.DirectFrameHeaderBytes:end]
-		if remaining = remaining[end:]; len(frame) == 0 {
-			s.output = binary.BigEndian.AppendUint32(s.output, 0)
+		if remaining = remaining[end:]; len(frame) == 0 || frame[0]>>3 != requestsFieldNumber {
+			s.output, frame = binary.BigEndian.AppendUint32(s.output, 0), nil // A ping may have the client's name.
 		}
 		for len(frame) > 0 {
 			request, requestBytes := protowire.ConsumeBytes(frame[1:])
