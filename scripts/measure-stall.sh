@@ -5,7 +5,7 @@
 #   limit=MIB    the disk takes MIB MiB/s from all nodes together
 #   pause=MS     a random tenth of the nodes pauses for MS/10 to MS milliseconds, about twice per second
 #
-# The fault lasts for FAULT_SECONDS, and the measured time for 4 s longer. The accounts must be created within START_DELAY_SECONDS.
+# The fault lasts for FAULT_SECONDS, and the measured time for 4 s longer. The cluster and the accounts must be created within START_DELAY_SECONDS.
 # The figures are:
 #
 #   p99, syncs, ratio   the transfers' p99, the slowest 1%'s mean time in syncs, both in ms, and their quotient
@@ -17,41 +17,42 @@
 set -euo pipefail
 
 if [[ $# -lt 2 || ! $2 =~ ^(stall|limit|pause)=([1-9][0-9]*)$ ]]; then
-  echo "usage: [NODE_COUNT=60] [RATE=50000] [FAULT_SECONDS=12] [START_DELAY_SECONDS=8] [BASE_PORT=23700]" \
-    "$0 BINARY stall=MS|limit=MIB|pause=MS [FLAGS OF cluster start...]" >&2
+  echo "usage: [NODE_COUNT=60] [RATE=50000] [FAULT_SECONDS=12] [START_DELAY_SECONDS=14] [BASE_PORT=23700]" \
+    "$0 BINARY stall=MS|limit=MIB|pause=MS [FLAGS OF bench...]" >&2
   exit 1
 fi
 binary=$1 fault=${BASH_REMATCH[1]} amount=${BASH_REMATCH[2]} fault_seconds=${FAULT_SECONDS:-12}
-start_delay_seconds=${START_DELAY_SECONDS:-8} warmup_seconds=4 recovery_seconds=4 stall_period_seconds=4
+start_delay_seconds=${START_DELAY_SECONDS:-14} warmup_seconds=4 recovery_seconds=4 stall_period_seconds=4
 directory=$(mktemp -d) cgroup=/sys/fs/cgroup/blkio/parakv-stall-$$
 export CACHE_DIRECTORY=$directory
 source_device=$(findmnt --noheadings --output SOURCE --target "$directory")
 device=$(lsblk --noheadings --inverse --raw --output MAJ:MIN "$source_device" | tail -n 1)
 
-# limit_writes bps|iops LIMIT removes the limit if it is 0.
-limit_writes() { echo "$device $2" >"$cgroup/blkio.throttle.write_$1_device"; }
+# limit_writes BYTES_PER_SECOND removes the limit if it is 0.
+limit_writes() { echo "$device $1" >"$cgroup/blkio.throttle.write_bps_device"; }
 sleep_until() { sleep "$(jq --null-input "[$1 - now, 0] | max")"; }
 sleep_milliseconds() { sleep "${1}e-3"; }
+# remove_cluster also ends a benchmark that still runs. The cgroup has only the processes of this script.
 remove_cluster() {
-  for pid in $(jobs -p); do kill -KILL "$pid" 2>/dev/null || true; done
-  limit_writes bps 0
-  limit_writes iops 0
-  "$binary" cluster kill --all --directory "$directory/cluster" >/dev/null
+  limit_writes 0
+  until rmdir "$cgroup" 2>/dev/null; do
+    xargs --no-run-if-empty kill -KILL <"$cgroup/cgroup.procs" 2>/dev/null || true
+    sleep 0.1
+  done
   rm -rf "$directory"
-  rmdir "$cgroup"
 }
 mkdir "$cgroup"
 trap remove_cluster EXIT
 
-cluster=$(
-  echo "$BASHPID" >"$cgroup/cgroup.procs"
-  "$binary" cluster start --directory "$directory/cluster" --nodes "${NODE_COUNT:-60}" --base-port "${BASE_PORT:-23700}" --json "${@:3}" | tail -n 1
-)
-mapfile -t node_pids < <("$binary" cluster status --directory "$directory/cluster" --json | tail -n 1 | jq '.endpoints[].pid')
+# With --local, the nodes share a scheduling group and have a lower priority. Beside a cluster of
+# `cluster start`, whose nodes each have a session, the generator would get the CPU share of one node.
 start_time=$(($(date +%s) + start_delay_seconds))
-"$binary" bench --endpoints "$(jq --raw-output '[.endpoints[].address] | join(",")' <<<"$cluster")" --rate "${RATE:-50000}" \
-  --warmup "${warmup_seconds}s" --duration "$((fault_seconds + recovery_seconds))s" \
-  --start-time "$(date --utc --date "@$start_time" +%FT%TZ)" --json >"$directory/report" &
+(
+  echo "$BASHPID" >"$cgroup/cgroup.procs"
+  exec "$binary" bench --local --directory "$directory" --nodes "${NODE_COUNT:-60}" --base-port "${BASE_PORT:-23700}" --rate "${RATE:-50000}" \
+    --warmup "${warmup_seconds}s" --duration "$((fault_seconds + recovery_seconds))s" \
+    --start-time "$(date --utc --date "@$start_time" +%FT%TZ)" --json "${@:3}" >"$directory/report"
+) &
 bench_pid=$!
 
 fault_time=$((start_time + warmup_seconds))
@@ -60,18 +61,19 @@ case $fault in
 stall)
   for ((second = 0; second < fault_seconds; second += stall_period_seconds)); do
     sleep_until "$((fault_time + second)).1"
-    limit_writes bps 2 # The kernel rejects 1.
+    limit_writes 2 # The kernel rejects 1.
     sleep_milliseconds "$amount"
-    limit_writes bps 0
+    limit_writes 0
   done
   ;;
 limit)
-  limit_writes bps "$((amount << 20))"
+  limit_writes "$((amount << 20))"
   sleep "$fault_seconds"
-  limit_writes bps 0
+  limit_writes 0
   ;;
 pause)
   RANDOM=1
+  mapfile -t node_pids < <(pgrep --parent "$bench_pid" --full ' node start ')
   while ((EPOCHSECONDS < fault_time + fault_seconds)); do
     paused_pids=()
     for _ in $(seq "$(((${#node_pids[@]} + 9) / 10))"); do paused_pids+=("${node_pids[RANDOM % ${#node_pids[@]}]}"); done
