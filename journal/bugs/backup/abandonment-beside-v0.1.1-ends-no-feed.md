@@ -11,7 +11,7 @@ v0.1.1 records an abandonment without its time, and serves every earlier feed po
 |---|---|
 | v0.1.1 records the abandonment, and the nodes are upgraded or restarted later | Any later node that finds a record without a time stores the present time for it, among the directory's commands. Until then a leaseholder serves no changes, and counts from its own start for reads |
 | The abandonment happens while a node runs v0.1.1 | `node abandon` refuses, and names the nodes to restart. At cluster version 1, a node refuses a request without `releases_checked`, so an earlier command abandons nothing in a mixed cluster |
-| The nodes return to v0.1.1 after the abandonment | The time raises each store's change horizon, in a collection round that starts at once. v0.1.1 checks that horizon |
+| The nodes return to v0.1.1 after the abandonment | The time raises each store's change and history horizons, in a collection round that starts at once. v0.1.1 checks both |
 
 The opening of a restored cluster asked only one node for an abandonment. If that one runs v0.1.1, it now asks a later one.
 
@@ -22,7 +22,7 @@ command would not protect the documented upgrade, which replaces that command la
 ## Test
 
 `TestRestartedNodeKnowsTheTimeOfAnAbandonmentThatAnEarlierReleaseRecorded` was an expected failure.
-`TestAbandonmentThatAnEarlierReleaseRecordedEndsTheEarlierPositions` fails without the stored time, and without the raised horizon.
+`TestAbandonmentThatAnEarlierReleaseRecordedEndsTheEarlierPositions` fails without the stored time, and without either raised horizon.
 `TestPlanWithARunningNodeOfAnOutdatedReleaseCallsNoNode` and `TestAbandonmentNeedsCheckedReleasesAtTheInitialVersion` cover the refusals.
 
 The script of [the first report](feed-continues-after-an-abandonment.md) ran on three processes in each order, with the backup command of v0.1.1:
@@ -40,5 +40,5 @@ backups and snapshots once, when its first node is upgraded, also those that beg
 
 An abandonment in the middle of an upgrade needs the remaining restarts first.
 
-A node that runs v0.1.1 after an abandonment, through a rollback or because it was down, still has that release's bug for reads: it serves a
-snapshot from before the abandonment, within the history retention. It serves earlier feed positions if no later release has run on its store since.
+A node of v0.1.1 that was down during the abandonment, and starts again without an upgrade, still has that release's bug: its store lacks the
+horizons, so as a leaseholder it serves earlier snapshots, and earlier feed positions to a coordinator of its own release.

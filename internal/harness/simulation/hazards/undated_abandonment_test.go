@@ -3,7 +3,6 @@ package hazards
 import (
 	"testing"
 
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
@@ -41,6 +40,7 @@ func TestAbandonmentThatAnEarlierReleaseRecordedEndsTheEarlierPositions(t *testi
 	s.submitGetAt(before, bob).requireError(reasonHistoryExpired)
 	s.openFeed(after).requireTransactions(committed, "bob=102")
 
-	// v0.1.1 checks only this horizon after a rollback.
-	s.waitUntil("the store refuses the earlier positions", func() bool { return survivor.GetHorizons().Change > hlc.Timestamp(before) })
+	// v0.1.1 checks only these horizons after a rollback.
+	s.waitUntil("the store refuses the earlier positions", func() bool { return survivor.GetHorizons().Change > before })
+	s.waitUntil("the store refuses the earlier snapshots", func() bool { return survivor.GetHorizons().History > before })
 }
