@@ -341,6 +341,19 @@ func TestDamagedPackedEntriesDecodeWithinBounds(t *testing.T) {
 	}
 }
 
+func TestPackedKeyIsRejectedUnlessItsTokensFit(t *testing.T) {
+	// An entry's header, and an aborting Decide up to the tokens of its record key, which has 4 bytes and no reference.
+	const start = "45" + "0000000000000000" + "03" + "01" + "1122334455667788" + "09"
+	for tokens, isValid := range map[string]bool{"0461626364": true, "0f61626364": true, "40": false, "1f626364": false, "056162636465": false} {
+		entry, err := hex.DecodeString(start + tokens + "0000000000000000")
+		testcheck.RequireNoError(t, err)
+		_, commands, err := new(command.EntryDecoder).DecodeEntry(entry)
+		if errors.Is(err, codec.ErrMalformed) == isValid || bytes.Contains(commands, []byte("\x04abcd")) != isValid {
+			t.Errorf("tokens=%s: error=%v commands=%x, expected is_valid=%t", tokens, err, commands, isValid)
+		}
+	}
+}
+
 func FuzzUnpackEntry(f *testing.F) {
 	entry, _ := hex.DecodeString(pinnedEntry)
 	f.Add(entry)
