@@ -24,6 +24,8 @@ type DB struct {
 	overloadBudget overloadBudget
 	outage         outageTracker
 	latestCommit   latestCommit
+	// latestCutoff is the highest SpanProgress.Before so far.
+	latestCutoff latestCommit
 	// activeCallCount counts the calls in runAttempts and settleAmbiguous.
 	// errTooManyCalls is built once, because it is returned when the process has no CPU to spare.
 	activeCallCount atomic.Int64

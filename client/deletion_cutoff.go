@@ -2,73 +2,48 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
-
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
-// The cutoff of a deletion is the cluster time at its start. Its snapshot may have waited for a group or a lock,
-// so the clock of the node that opened it dates that start. No estimate is too low, which would spare an earlier row.
+// The cutoff of a deletion is the timestamp of a snapshot that is requested after the start of the call, and arrives within
+// maxCutoffDelay of it. That is above every earlier commit and below every later write, whatever the nodes' clocks do meanwhile.
+const maxCutoffDelay = 1250 * time.Millisecond
 
-const (
-	// cutoffMargin covers the lag of one node's clock behind the others.
-	cutoffMargin = 250 * time.Millisecond
-	// maxUnmeasuredTime bounds the time after the start for which the node cannot tell how far cluster time has advanced.
-	maxUnmeasuredTime = time.Second
-	// A delayed request raises an estimate, so the clock is read up to maxClockReadCount times, until one reading is prompt.
-	maxClockReadCount = 3
-	maxPromptReadTime = 50 * time.Millisecond
-)
-
-type cutoffEstimate struct {
-	// cutoff is late by cutoffMargin, the delay of a request, and at most unmeasuredTime.
-	cutoff         time.Time
-	unmeasuredTime time.Duration
-	// nominalCutoff assumes that cluster time has followed the caller's clock.
-	nominalCutoff time.Time
+// cutoffSource has the two snapshots that can supply a cutoff.
+type cutoffSource struct {
+	// resolveInPrefix returns RowSelection.Before, or the present if that is earlier. It waits for the groups and the locks of the prefix.
+	resolveInPrefix func(context.Context) (Timestamp, error)
+	// openClusterSnapshot needs every group, and waits for no lock.
+	openClusterSnapshot func(context.Context) (*Snapshot, error)
 }
 
-// chooseCutoff calls resolveBeforeTimestamp first. Only then is the node's clock known to be above all earlier commits of the prefix.
-func chooseCutoff(
-	ctx context.Context, expiry parakvv1.ExpiryClient, keyValue parakvv1.KeyValueClient, selection RowSelection, startedAt time.Time,
-) (resolved Timestamp, estimate cutoffEstimate, err error) {
-	resolved = selection.Before
-	if err := resolveBeforeTimestamp(ctx, expiry, selection.Prefix, &resolved); err != nil {
-		return 0, estimate, err
+// chooseCutoff returns the lower of requested and the timestamp of a timely snapshot. Without such a snapshot, a strict call keeps
+// only a requested cutoff that is known to precede startedAt: by the caller's wall clock, or because it is at most earlierCutoff.
+func (s cutoffSource) chooseCutoff(ctx context.Context, requested, earlierCutoff Timestamp, startedAt time.Time, isStrict bool) (Timestamp, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isTimely := func() bool { return time.Since(startedAt) <= maxCutoffDelay }
+	clusterCutoffs := make(chan Timestamp, 1)
+	go func() {
+		ctx, cancel := context.WithDeadline(ctx, startedAt.Add(maxCutoffDelay))
+		defer cancel()
+		if snapshot, err := s.openClusterSnapshot(ctx); err == nil && isTimely() {
+			clusterCutoffs <- snapshot.GetTimestamp() + 1
+		}
+	}()
+	resolved, err := s.resolveInPrefix(ctx)
+	if err != nil {
+		return requested, err
 	}
-	estimate, err = estimateCutoff(startedAt, func() (*parakvv1.GetClusterResponse, error) {
-		cluster, err := keyValue.GetCluster(ctx, &parakvv1.GetClusterRequest{})
-		// A proxy can pass this call to another node, which has missed a step. The snapshot is then the only reading.
-		if err == nil && resolved.ToTime().Sub(Timestamp(cluster.ClusterTime).ToTime()) > cutoffMargin/2 {
-			return &parakvv1.GetClusterResponse{ClusterTime: uint64(resolved)}, nil
-		}
-		return cluster, err
-	})
-	return resolved, estimate, err
-}
-
-func estimateCutoff(startedAt time.Time, getCluster func() (*parakvv1.GetClusterResponse, error)) (best cutoffEstimate, err error) {
-	for index := range maxClockReadCount {
-		sentAt := time.Now()
-		cluster, err := getCluster()
-		if err != nil {
-			return best, err
-		}
-		// Across a step or a restart, elapsed time says nothing about cluster time.
-		reading, steadyTime := Timestamp(cluster.ClusterTime), time.Duration(cluster.SteadyClockMicroseconds)*time.Microsecond
-		elapsed := sentAt.Sub(startedAt)
-		measured := min(elapsed, steadyTime)
-		subtracted := parakvv1.GetMinClusterDuration(measured)
-		cutoff := reading.ToTime().Add(cutoffMargin - subtracted)
-		if index == 0 || cutoff.Before(best.cutoff) {
-			best = cutoffEstimate{
-				cutoff: cutoff, nominalCutoff: reading.ToTime().Add(cutoffMargin - elapsed),
-				unmeasuredTime: max(time.Since(startedAt)-steadyTime, 0) + measured - subtracted,
-			}
-		}
-		if time.Since(sentAt) <= maxPromptReadTime {
-			break
-		}
+	select {
+	case cutoff := <-clusterCutoffs:
+		return min(resolved, cutoff), nil
+	default:
 	}
-	return best, nil
+	if isTimely() || !isStrict || (resolved == requested && (requested <= earlierCutoff || requested.ToTime().Before(startedAt))) {
+		return resolved, nil
+	}
+	return requested, wrapUnavailable(fmt.Errorf("no row was selected, because the cutoff is unknown: the cluster responded %v after the start, "+
+		"and the limit is %v; repeat the call, or pass an earlier cutoff", time.Since(startedAt).Round(time.Millisecond), maxCutoffDelay))
 }

@@ -2,112 +2,99 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-
-	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
-func TestCutoffFollowsTheStartOfTheCallOrIsKnownToBeUncertain(t *testing.T) {
-	const waitTime = 5 * time.Second
-	for name, test := range map[string]struct {
-		firstRequestDelay, responseDelay time.Duration
-		// clockChange is what cluster time gains or loses just before the end of the wait.
-		clockChange time.Duration
-	}{
-		"no delay":                       {},
-		"slow responses":                 {responseDelay: 2 * time.Second},
-		"paused node":                    {firstRequestDelay: waitTime},
-		"step during the pause":          {firstRequestDelay: waitTime, clockChange: time.Minute},
-		"clock step":                     {clockChange: time.Minute},
-		"clock that stood in the outage": {clockChange: -waitTime},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T) {
-				startedAt, requestDelay := time.Now(), test.firstRequestDelay
-				time.Sleep(waitTime - requestDelay)
-				steadySince := startedAt.Add(-time.Hour)
-				if test.clockChange != 0 {
-					steadySince = startedAt.Add(waitTime)
-				}
-				estimate, err := estimateCutoff(startedAt, func() (*parakvv1.GetClusterResponse, error) {
-					time.Sleep(requestDelay)
-					requestDelay = 0
-					defer time.Sleep(test.responseDelay)
-					reading, err := MakeTimestamp(time.Now().Add(test.clockChange))
-					return &parakvv1.GetClusterResponse{ClusterTime: uint64(reading), SteadyClockMicroseconds: uint64(time.Since(steadySince).Microseconds())}, err
-				})
-				testcheck.RequireNoError(t, err)
-				delay, isUncertain := estimate.cutoff.Sub(startedAt), estimate.unmeasuredTime > maxUnmeasuredTime
-				requireEqual(t, "is_uncertain", isUncertain, test.clockChange != 0)
-				if delay < cutoffMargin-time.Millisecond || (delay > 2*cutoffMargin && !isUncertain) {
-					t.Errorf("cutoff_delay=%v, expected %v to %v", delay, cutoffMargin, 2*cutoffMargin)
-				}
-			})
-		})
-	}
-}
+// snapshotTiming has the times from a request to its snapshot, and from there to the response.
+type snapshotTiming struct{ requestDelay, responseDelay time.Duration }
 
-func TestLongWaitLeavesOnlyACutoffFromBeforeTheStart(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		startedAt := time.Now()
-		time.Sleep(100 * time.Second)
-		now, err := MakeTimestamp(time.Now())
-		testcheck.RequireNoError(t, err)
-		estimate, err := estimateCutoff(startedAt, func() (*parakvv1.GetClusterResponse, error) {
-			return &parakvv1.GetClusterResponse{ClusterTime: uint64(now), SteadyClockMicroseconds: uint64(time.Hour.Microseconds())}, nil
-		})
-		testcheck.RequireNoError(t, err)
-		requireErrorIs(t, dropValue(limitBeforeTimestamp(0, now, estimate, true)), ErrUnavailable)
-		for offset, isAccepted := range map[time.Duration]bool{-time.Second: true, 6 * time.Second: false} {
-			requested, err := MakeTimestamp(startedAt.Add(offset))
-			testcheck.RequireNoError(t, err)
-			requireEqual(t, "is_accepted", dropValue(limitBeforeTimestamp(requested, requested, estimate, true)) == nil, isAccepted)
+// Whatever the delays and the clocks, a cutoff is a reading of cluster time from within maxCutoffDelay after the start, or a
+// requested one that precedes such a reading. The call fails only if no snapshot is timely.
+func TestCutoffFollowsTheStartOfTheCallOrIsRefused(t *testing.T) {
+	timings := []snapshotTiming{
+		{}, {responseDelay: 700 * time.Millisecond}, {requestDelay: time.Second}, {requestDelay: 1500 * time.Millisecond},
+		{responseDelay: 2 * time.Second}, {requestDelay: 40 * time.Second}, {requestDelay: 100 * time.Second},
+	}
+	// Each function returns the cluster time that has passed in the elapsed time.
+	clocks := map[string]func(elapsed time.Duration) time.Duration{
+		"steady":   func(elapsed time.Duration) time.Duration { return elapsed },
+		"slow":     func(elapsed time.Duration) time.Duration { return elapsed * 98 / 100 },
+		"standing": func(time.Duration) time.Duration { return 0 },
+		"stepping": func(elapsed time.Duration) time.Duration {
+			return elapsed + min(elapsed/(1400*time.Millisecond), 1)*time.Minute
+		},
+	}
+	for name, getClusterDuration := range clocks {
+		for _, prefixTiming := range timings {
+			for _, clusterTiming := range timings {
+				for _, requestedOffset := range []time.Duration{0, -time.Second, 30 * time.Second} {
+					runInVirtualTime(t, func(t *testing.T) {
+						startedAt := time.Now()
+						makeTimestamp := func(offset time.Duration) Timestamp {
+							timestamp, err := MakeTimestamp(startedAt.Add(offset))
+							testcheck.RequireNoError(t, err)
+							return timestamp
+						}
+						var requested Timestamp
+						lowest, highest := makeTimestamp(0)+1, makeTimestamp(getClusterDuration(maxCutoffDelay))+1
+						if requestedOffset != 0 {
+							requested = makeTimestamp(requestedOffset)
+							lowest, highest = min(lowest, requested), min(highest, requested)
+						}
+						readClock := func() Timestamp { return makeTimestamp(getClusterDuration(time.Since(startedAt))) }
+						cutoff, err := newCutoffSource(requested, readClock, prefixTiming, clusterTiming).chooseCutoff(t.Context(), requested, 0, startedAt, true)
+						delay := min(prefixTiming.requestDelay+prefixTiming.responseDelay, clusterTiming.requestDelay+clusterTiming.responseDelay)
+						isRefusalExpected := delay > maxCutoffDelay && requestedOffset >= 0
+						if errors.Is(err, ErrUnavailable) != isRefusalExpected || (!isRefusalExpected && (cutoff < lowest || cutoff > highest)) {
+							t.Errorf("clock=%s prefix=%v cluster=%v requested_offset=%v: cutoff=%d error=%v, expected %d to %d and is_refused=%t",
+								name, prefixTiming, clusterTiming, requestedOffset, cutoff, err, lowest, highest, isRefusalExpected)
+						}
+					})
+				}
+			}
 		}
+	}
+}
+
+func newCutoffSource(requested Timestamp, readClock func() Timestamp, prefixTiming, clusterTiming snapshotTiming) cutoffSource {
+	openSnapshot := func(ctx context.Context, timing snapshotTiming) (Timestamp, error) {
+		if err := sleepFor(ctx, timing.requestDelay); err != nil {
+			return 0, err
+		}
+		timestamp := readClock()
+		return timestamp, sleepFor(ctx, timing.responseDelay)
+	}
+	return cutoffSource{
+		resolveInPrefix: func(ctx context.Context) (Timestamp, error) {
+			timestamp, err := openSnapshot(ctx, prefixTiming)
+			if requested != 0 {
+				return min(timestamp+1, requested), err
+			}
+			return timestamp + 1, err
+		},
+		openClusterSnapshot: func(ctx context.Context) (*Snapshot, error) {
+			timestamp, err := openSnapshot(ctx, clusterTiming)
+			return &Snapshot{timestamp: timestamp}, err
+		},
+	}
+}
+
+func TestCutoffOfAnEarlierCallOutlastsAnOutageWhileClusterTimeLeads(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		readClock := func() Timestamp {
+			timestamp, err := MakeTimestamp(time.Now().Add(time.Hour))
+			testcheck.RequireNoError(t, err)
+			return timestamp
+		}
+		counted, outage := readClock(), snapshotTiming{requestDelay: time.Minute}
+		source := newCutoffSource(counted, readClock, outage, outage)
+		cutoff, err := source.chooseCutoff(t.Context(), counted, counted, time.Now(), true)
+		testcheck.RequireNoError(t, err)
+		requireEqual(t, "cutoff", cutoff, counted)
+		requireErrorIs(t, dropValue(source.chooseCutoff(t.Context(), counted, counted-1, time.Now(), true)), ErrUnavailable)
 	})
-}
-
-// laggingNode has missed a step of cluster time, which it learns with its first snapshot.
-type laggingNode struct {
-	parakvv1.ExpiryClient
-	parakvv1.KeyValueClient
-	grpc.ClientStream
-	clock, clusterTime Timestamp
-	// isBehindProxy is set if another node opens that snapshot.
-	isBehindProxy bool
-}
-
-func (n *laggingNode) GetCluster(context.Context, *parakvv1.GetClusterRequest, ...grpc.CallOption) (*parakvv1.GetClusterResponse, error) {
-	return &parakvv1.GetClusterResponse{ClusterTime: uint64(n.clock), SteadyClockMicroseconds: uint64(time.Hour.Microseconds())}, nil
-}
-
-func (n *laggingNode) CountRows(context.Context, *parakvv1.RowSelection, ...grpc.CallOption) (grpc.ServerStreamingClient[parakvv1.SpanProgress], error) {
-	return n, nil
-}
-
-func (n *laggingNode) Recv() (*parakvv1.SpanProgress, error) {
-	if !n.isBehindProxy {
-		n.clock = n.clusterTime
-	}
-	return &parakvv1.SpanProgress{BeforeTimestamp: uint64(n.clusterTime)}, nil
-}
-
-func TestCutoffIsNotTakenFromALaggingClock(t *testing.T) {
-	lagging, err := MakeTimestamp(time.Now())
-	testcheck.RequireNoError(t, err)
-	current, err := MakeTimestamp(time.Now().Add(time.Minute))
-	testcheck.RequireNoError(t, err)
-	for _, isBehindProxy := range []bool{false, true} {
-		runInVirtualTime(t, func(t *testing.T) {
-			node := &laggingNode{clock: lagging, clusterTime: current, isBehindProxy: isBehindProxy}
-			resolved, estimate, err := chooseCutoff(t.Context(), node, node, RowSelection{Prefix: keyA}, time.Now())
-			testcheck.RequireNoError(t, err)
-			cutoff, err := limitBeforeTimestamp(0, resolved, estimate, true)
-			testcheck.RequireNoError(t, err)
-			requireEqual(t, "cutoff", cutoff, current)
-		})
-	}
 }

@@ -86,9 +86,9 @@ func (db *DB) changeExpiryRules(ctx context.Context, change func(context.Context
 type RowSelection struct {
 	// Prefix must not be empty.
 	Prefix []byte
-	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call takes the moment of
-	// StartedAt, or about 250 ms later. An outage or a lock does not delay that moment. If the node that serves the call has restarted or
-	// stepped its clock over a second after it, or the delay exceeds 50 s, DeleteSpan fails with ErrUnavailable, and so does CountRows with a StartedAt.
+	// Before selects only the rows whose commit timestamp is below it. If it is zero or in the future, the call takes a moment
+	// within 1.25 s after StartedAt. If the cluster does not respond by then, DeleteSpan fails with ErrUnavailable, and so does
+	// CountRows with a StartedAt. A Before in the caller's past, or from an earlier call on the same DB, has no such limit.
 	Before Timestamp
 	// StartedAt is the start of the call if it is zero. A caller that first had to connect passes its own start.
 	StartedAt time.Time
@@ -132,19 +132,23 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 		}
 	}
 	onRetry, startedAt := func(err error) { reportProgress(err.Error()) }, cmp.Or(selection.StartedAt, time.Now())
-	var estimate cutoffEstimate
-	var before Timestamp
-	// Every deleting request has this timestamp, so one that was abandoned and arrives late deletes no later row.
-	err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) (err error) {
-		before, estimate, err = chooseCutoff(ctx, service, parakvv1.NewKeyValueClient(service.connection.channel), selection, startedAt)
-		return err
-	})
-	if err == nil {
-		progress.Before, err = limitBeforeTimestamp(selection.Before, before, estimate, !isCountOnly || !selection.StartedAt.IsZero())
+	source := cutoffSource{
+		resolveInPrefix: func(ctx context.Context) (Timestamp, error) {
+			before := selection.Before
+			err := db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, _ func()) error {
+				return resolveBeforeTimestamp(ctx, service, selection.Prefix, &before)
+			})
+			return before, err
+		},
+		openClusterSnapshot: func(ctx context.Context) (*Snapshot, error) { return db.OpenSnapshot(ctx, nil) },
 	}
+	// Every deleting request has this timestamp, so one that was abandoned and arrives late deletes no later row.
+	var err error
+	progress.Before, err = source.chooseCutoff(ctx, selection.Before, Timestamp(db.latestCutoff.timestamp.Load()), startedAt, !isCountOnly || !selection.StartedAt.IsZero())
 	if err != nil {
 		return progress, err
 	}
+	db.latestCutoff.observeTimestamp(progress.Before)
 	err = db.callExpiryService(ctx, onRetry, func(ctx context.Context, service expiryService, resetTimeout func()) error {
 		// A count starts again, and a deletion finds only the rows that remain.
 		start, earlierRowCount := service.DeleteSpan, progress.RowCount
@@ -162,20 +166,6 @@ func (db *DB) runSpanCall(ctx context.Context, selection RowSelection, isCountOn
 		})
 	})
 	return progress, err
-}
-
-// limitBeforeTimestamp lowers resolved, the result of resolveBeforeTimestamp for requested, to the cutoff of estimate.
-// If that may be much too late, a strict call keeps only a requested timestamp from before its start, and otherwise fails.
-func limitBeforeTimestamp(requested, resolved Timestamp, estimate cutoffEstimate, isStrict bool) (Timestamp, error) {
-	if isStrict && estimate.unmeasuredTime > maxUnmeasuredTime {
-		if requested == resolved && requested.ToTime().Before(estimate.nominalCutoff) {
-			return requested, nil
-		}
-		return requested, wrapUnavailable(fmt.Errorf("no row was selected, because the cutoff is unknown: after a long wait, a restart or a clock "+
-			"step, the node cannot date the start within %v; repeat the call, or pass an earlier cutoff", estimate.unmeasuredTime.Round(time.Millisecond)))
-	}
-	limit, err := MakeTimestamp(estimate.cutoff)
-	return min(resolved, limit), err
 }
 
 // resolveBeforeTimestamp replaces a future timestamp with the present. The end of ctx ends the count that it starts.

@@ -27,7 +27,6 @@ func (n *Node) DescribeCluster() *parakvv1.GetClusterResponse {
 		ClusterId: d.ClusterID, NodeId: uint32(n.id), Incarnation: coordinator.GetClientIncarnation(n.run.Incarnation), ClusterTime: uint64(n.clock.Peek()),
 		RangeCount: uint32(len(d.Ranges)), GroupCount: uint32(d.CountDataGroups()),
 	}
-	response.SteadyClockMicroseconds = uint64(n.liveness.GetSteadyClockTime().Microseconds())
 	ranks := d.RankCoordinators()
 	for _, node := range d.Nodes {
 		if node.HasAddress() {

@@ -94,20 +94,12 @@ func TestOutageDoesNotDelayTheCutoffOfASpanDeletion(t *testing.T) {
 	}
 	setFaults(&parakvv1.SetFaultsRequest{BlockedNodeIds: []uint32{1, 2, 3}})
 	time.Sleep(500 * time.Millisecond) // The leases end.
-	selection, results := client.RowSelection{Prefix: []byte("a"), StartedAt: time.Now()}, make(chan client.SpanProgress, 1)
-	go func() {
-		// If cluster time steps at the end of the outage, the call deletes nothing and has no cutoff.
-		result, err := db.DeleteSpan(t.Context(), selection)
-		if err != nil && !strings.Contains(err.Error(), "the cutoff is unknown") {
-			t.Error(err)
-		}
-		results <- result
-	}()
+	selection, results := client.RowSelection{Prefix: []byte("a"), StartedAt: time.Now()}, make(chan error, 1)
+	go func() { results <- getError(db.DeleteSpan(t.Context(), selection)) }()
 	time.Sleep(1500 * time.Millisecond)
-	duringOutage := connectNode(t, cluster.Endpoints[0]).readClusterTime()
 	setFaults(&parakvv1.SetFaultsRequest{})
-	if cutoff := hlc.Timestamp((<-results).Before); cutoff >= duringOutage {
-		t.Errorf("cutoff=%d, expected one below timestamp=%d, which was read in the outage", cutoff, duringOutage)
+	if err := <-results; !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "the cutoff is unknown") {
+		t.Errorf("error=%v, expected a refusal of the late cutoff", err)
 	}
 }
 
@@ -117,7 +109,7 @@ func TestSpanDeletionThatBeganBeforeAClockStepNeedsAnExplicitCutoff(t *testing.T
 	requireNoError(t, err)
 	defer db.Close()
 	selection := client.RowSelection{Prefix: []byte("a"), StartedAt: time.Now()}
-	time.Sleep(1200 * time.Millisecond)
+	time.Sleep(1300 * time.Millisecond)
 	written, err := db.Put(t.Context(), []byte("a/later"), nil)
 	requireNoError(t, err)
 	for _, endpoint := range cluster.Endpoints {
@@ -137,6 +129,10 @@ func TestSpanDeletionThatBeganBeforeAClockStepNeedsAnExplicitCutoff(t *testing.T
 		t.Errorf("result=%+v error=%v, expected ErrUnavailable and no deleted row", result, err)
 	}
 	selection.Before = written.CommitTimestamp + 1
+	if result, err := db.DeleteSpan(t.Context(), selection); !errors.Is(err, client.ErrUnavailable) || result.RowCount != 0 {
+		t.Errorf("result=%+v error=%v, expected ErrUnavailable for a cutoff after the start", result, err)
+	}
+	selection.StartedAt = time.Now()
 	if result, err := db.DeleteSpan(t.Context(), selection); err != nil || result.RowCount != 1 {
 		t.Errorf("result=%+v error=%v, expected one deleted row", result, err)
 	}

@@ -847,10 +847,8 @@ type GetClusterResponse struct {
 	GroupCount  uint32         `protobuf:"varint,7,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	// The node also serves the frames of Multiplex without gRPC; see docs/reference/api.md.
 	AcceptsDirectStream bool `protobuf:"varint,8,opt,name=accepts_direct_stream,json=acceptsDirectStream,proto3" json:"accepts_direct_stream,omitempty"`
-	// How long cluster_time has advanced on this node without a step or a restart.
-	SteadyClockMicroseconds uint64 `protobuf:"varint,9,opt,name=steady_clock_microseconds,json=steadyClockMicroseconds,proto3" json:"steady_clock_microseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -937,13 +935,6 @@ func (x *GetClusterResponse) GetAcceptsDirectStream() bool {
 		return x.AcceptsDirectStream
 	}
 	return false
-}
-
-func (x *GetClusterResponse) GetSteadyClockMicroseconds() uint64 {
-	if x != nil {
-		return x.SteadyClockMicroseconds
-	}
-	return 0
 }
 
 type CreateTransactionIdRequest struct {
@@ -3099,7 +3090,7 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12)\n" +
 	"\x10coordinator_rank\x18\x05 \x01(\rR\x0fcoordinatorRank\"\x13\n" +
-	"\x11GetClusterRequest\"\xf1\x02\n" +
+	"\x11GetClusterRequest\"\xbb\x02\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3111,8 +3102,8 @@ const file_parakv_v1_key_value_proto_rawDesc = "" +
 	"rangeCount\x12\x1f\n" +
 	"\vgroup_count\x18\a \x01(\rR\n" +
 	"groupCount\x122\n" +
-	"\x15accepts_direct_stream\x18\b \x01(\bR\x13acceptsDirectStream\x12:\n" +
-	"\x19steady_clock_microseconds\x18\t \x01(\x04R\x17steadyClockMicroseconds\"n\n" +
+	"\x15accepts_direct_stream\x18\b \x01(\bR\x13acceptsDirectStreamJ\x04\b\t\x10\n" +
+	"\"n\n" +
 	"\x1aCreateTransactionIdRequest\x12\x1d\n" +
 	"\n" +
 	"record_key\x18\x01 \x01(\fR\trecordKey\x121\n" +

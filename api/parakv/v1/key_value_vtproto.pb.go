@@ -467,11 +467,6 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SteadyClockMicroseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyClockMicroseconds))
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.AcceptsDirectStream {
 		i--
 		if m.AcceptsDirectStream {
@@ -2774,9 +2769,6 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 	if m.AcceptsDirectStream {
 		n += 2
 	}
-	if m.SteadyClockMicroseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteadyClockMicroseconds))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4881,25 +4873,6 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsDirectStream = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SteadyClockMicroseconds", wireType)
-			}
-			m.SteadyClockMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SteadyClockMicroseconds |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10604,25 +10577,6 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsDirectStream = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SteadyClockMicroseconds", wireType)
-			}
-			m.SteadyClockMicroseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SteadyClockMicroseconds |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

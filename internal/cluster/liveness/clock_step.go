@@ -13,9 +13,6 @@ const minClockStep = ceilingLead + ceilingStep + 2*maxToleratedSync + heartbeatI
 // minHistoryStep exceeds the difference of clock rates between two heartbeats, and the jitter of the wall clocks' samples.
 const minHistoryStep = 10 * time.Millisecond
 
-// minUnsteadyStep is above the step of a promise that expires, and below those of a fast failover.
-const minUnsteadyStep = 100 * time.Millisecond
-
 // stepDetector compares cluster time with the monotonic clock. Any loop may be the first to see a step.
 type stepDetector struct {
 	mutex sync.Mutex
@@ -25,8 +22,6 @@ type stepDetector struct {
 	observedAt  time.Duration
 	// readingTime is how long that reading may have taken.
 	readingTime time.Duration
-	// steadySince is the time of the first reading, or of the latest step from minUnsteadyStep on.
-	steadySince time.Duration
 	// history has the steps of this run from minHistoryStep on.
 	history hlc.StepHistory
 	// smallStepLead is the part of cluster time's lead over the wall clocks that steps below minClockStep have caused.
@@ -50,14 +45,6 @@ func (t *Tracker) GetStepHistory() hlc.StepHistory {
 	return t.stepDetector.history
 }
 
-// GetSteadyClockTime returns how long cluster time has followed the monotonic clock, up to any earlier reading. Any goroutine may call it.
-func (t *Tracker) GetSteadyClockTime() time.Duration {
-	t.GetClockStep()
-	t.stepDetector.mutex.Lock()
-	defer t.stepDetector.mutex.Unlock()
-	return t.stepDetector.observedAt - t.stepDetector.steadySince
-}
-
 // mergeClockStep takes a peer's view, which has the steps that this node missed and may repeat the others.
 func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	d := &t.stepDetector
@@ -79,9 +66,6 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	if isSynchronized {
 		if skipped-d.readingTime >= minHistoryStep {
 			d.history = d.history.Extend(hlc.StepHistory{{End: clusterTime, Duration: skipped}})
-		}
-		if d.clusterTime == 0 || skipped-d.readingTime >= minUnsteadyStep {
-			d.steadySince = now
 		}
 		if d.clusterTime != 0 && skipped < minClockStep {
 			d.smallStepLead += skipped
