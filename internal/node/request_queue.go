@@ -212,7 +212,7 @@ func newExpiredError() *parakvv1.Error {
 func (s *shard) tickAdmission() {
 	controller := s.requests.controller
 	controller.ObserveDelay(s.node.id, s.runner.queueDelay)
-	controller.ObserveSyncAge(s.context.Now, s.node.measureSyncAge(s.context.Now))
+	controller.ObserveSyncAge(s.context.Now, s.node.measureSyncAge(s.context.Now), time.Duration(s.node.lastSyncDuration.Load()))
 	controller.Tick(s.context.Now, s.context.Liveness.GetUnqueuedRoundTime(), func(submission *Submission) {
 		s.context.Metrics.Count(metrics.RequestShed)
 		s.dequeueRequest(submission, newExpiredError())

@@ -215,3 +215,14 @@ func TestLongSyncsAmongSlowOnesLapseNoLease(t *testing.T) {
 		t.Errorf("redirect_count=%d in a stall of %v, expected 0", redirectCount, stallTime)
 	}
 }
+
+func TestEquallySlowSyncsMoveNoLease(t *testing.T) {
+	t.Parallel()
+	l := startTransferLoad(t)
+	window := l.metrics.StartWindow()
+	for _, host := range l.Hosts {
+		host.SyncDelay = 250 * time.Millisecond
+	}
+	l.runLoad(30 * timelineInterval)
+	requireNoEvents(t, window, metrics.SlowDiskDetected, metrics.SlownessDetected, metrics.JitterDetected, metrics.LeaderElected)
+}

@@ -140,13 +140,15 @@ func (c *Controller[Request]) ObserveDelay(node kv.NodeID, delay time.Duration) 
 	c.window.reports.addDelay(node, delay)
 }
 
-// ObserveSyncAge precedes Tick, and takes for how long this node's sync has been in progress, or zero.
-func (c *Controller[Request]) ObserveSyncAge(now, age time.Duration) {
-	c.syncWait.observeSyncAge(now, age)
+// ObserveSyncAge precedes Tick, and takes for how long this node's sync has been in progress, or zero,
+// and how long the previous one took.
+func (c *Controller[Request]) ObserveSyncAge(now, age, previousDuration time.Duration) {
+	c.syncWait.observeSyncAge(now, age, previousDuration)
 }
 
 // Tick adjusts the window, at most once per roundTime, and passes the expired requests to reject.
 func (c *Controller[Request]) Tick(now, roundTime time.Duration, reject func(Request)) {
+	c.window.isDiskStalled = c.syncWait.isStalled
 	c.window.adjustIfDue(now, roundTime, &c.overload)
 	c.window.updateSyncSize(now, c.overload.getRate(), c.syncWait.getWait())
 	c.overload.isSaturated = c.overload.isSaturated || c.window.isSaturated

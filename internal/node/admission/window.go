@@ -56,7 +56,8 @@ type window struct {
 	size, maxSize int
 	activeCount   int
 	// syncSize replaces size while it is greater (sync_wait.go).
-	syncSize int
+	syncSize      int
+	isDiskStalled bool
 	// hasTimeoutsUntil is the end of the timeoutMemory.
 	hasTimeoutsUntil time.Duration
 
@@ -138,6 +139,8 @@ func (w *window) adjustSize(minSize, backlogSize int, isOverloaded bool) {
 	case w.timedOutCount > max(w.servedCount, minWindow):
 		// A cluster that is too busy to respond reports no delay.
 		size = max(size/maxGrowthFactor, min(size, idleWindow))
+	case w.servedCount == 0 && w.isDiskStalled:
+		// No group is healthy, so further requests would only lose their order.
 	case w.servedCount == 0:
 		// Requests to healthy groups may wait behind stuck ones, but all may be stuck.
 		size += minWindow
