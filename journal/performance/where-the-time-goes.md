@@ -9,6 +9,7 @@ One machine of 32 cores cannot answer these, because its nodes share the cores a
 3. Do the kill of a node, the loss and return of a zone, a zone's power loss and growth keep every answer right at that rate, and what do they cost? (60 machines for the kills, 15 for the power loss)
 4. Does a node with 15 GB and proportionally little memory sustain its share of the load for 20 minutes, through a kill, a rebuild and growth? One machine lacks the disk space. (9 machines, then 18)
 5. What did the changes since the first table gain, against 96e42872 and ffcd78c? (60 machines, the least starved of 72, and 15 for the peak)
+6. Stalls are no longer amplified, lease moves are cheap, slow leaders lose their leases early, and entries are smaller. Did that cut the p99 of 64 to 245 ms on separate, noisy machines? Do leases flap there, and what holds the rest? (60 machines)
 
 ## Setting of the first table
 
