@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -58,13 +60,30 @@ func (n *node) setSlow(isSlow bool) {
 	}
 }
 
-// disconnectIfSlow fails the calls that a slow node still has, so that another node
-// resolves or repeats them.
-func (p *pool) disconnectIfSlow(node *node) {
+// disconnectIfSlow fails the calls of a slow node once one has been outstanding for maxAge, so that another
+// node resolves or repeats them. The open transactions of a node that keeps responding continue.
+func (p *pool) disconnectIfSlow(node *node, maxAge time.Duration) {
 	connection := node.connection.Load()
-	if connection != nil && node.isSlow.Load() && connection.activeCallCount.Load() > 0 && p.pickFast(p.routes.Load(), node) != nil {
-		connection.cancel(fmt.Errorf("the node is slow, and has paused or left calls outstanding for SilenceTimeout=%v", p.config.SilenceTimeout))
+	if connection == nil || !node.isSlow.Load() || p.pickFast(p.routes.Load(), node) == nil {
+		return
 	}
+	switch age, hasCall := connection.measureOldestCall(); {
+	case hasCall && age >= maxAge:
+		connection.cancel(fmt.Errorf("the node is slow, and has paused or left calls outstanding for SilenceTimeout=%v", p.config.SilenceTimeout))
+	case maxAge > 0 && (hasCall || connection.openTransactionCount.Load() > 0):
+		time.AfterFunc(maxAge-age, func() { p.disconnectIfSlow(node, maxAge) })
+	}
+}
+
+// measureOldestCall returns the age of the oldest call without a response.
+func (c *connection) measureOldestCall() (age time.Duration, hasCall bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	calls := slices.AppendSeq(c.listUnsentCalls(), maps.Values(c.sent))
+	for _, call := range calls {
+		age = max(age, time.Since(monotonicOrigin)-call.queuedAt)
+	}
+	return age, len(calls) > 0 && c.failure == nil
 }
 
 // startNode makes the pool keep a connection to node from now on.
@@ -84,7 +103,7 @@ func (p *pool) startNode(node *node) {
 		if connection := node.connection.Load(); connection != nil && connection.suspected.Load() {
 			delay = 0 // A node that also pauses needs several such pauses for each call.
 		}
-		time.AfterFunc(delay, func() { p.disconnectIfSlow(node) })
+		time.AfterFunc(delay, func() { p.disconnectIfSlow(node, delay) })
 	}
 	p.goroutines.Go(func() { p.maintainConnection(ctx, node) })
 }

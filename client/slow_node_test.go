@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestCallThatASlowNodeLeavesOutstandingMovesToAnotherNode(t *testing.T) {
@@ -21,6 +23,29 @@ func TestCallThatASlowNodeLeavesOutstandingMovesToAnotherNode(t *testing.T) {
 			return nil
 		})
 		requireEqual(t, "node", readAndGetNode(t, cluster, db), cluster.nodes[1])
+	})
+}
+
+func TestTransactionStaysOnASlowNodeWhileThatResponds(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const stepTime, answeredStepCount = 30 * time.Millisecond, 40
+		cluster := startFakeCluster(t, "a", "b")
+		txn := beginTransaction(t, cluster.connect(t, Config{Zone: "a", SilenceTimeout: 400 * time.Millisecond}))
+		var stepCount atomic.Int32
+		cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			node.isSlow.Store(node == cluster.nodes[0])
+			if stepCount.Add(1) > answeredStepCount {
+				return nil
+			}
+			time.Sleep(stepTime)
+			return respondWithSuccess(node, request)
+		})
+		for range answeredStepCount {
+			testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
+		}
+		if err := dropValue(txn.Get(t.Context(), keyA)); err == nil || !strings.Contains(err.Error(), "the node is slow") {
+			t.Errorf("error=%v of the step without a response, expected the node's slowness", err)
+		}
 	})
 }
 
