@@ -82,6 +82,7 @@ var (
 	SlownessDetected      = defineEvent("slowness_detected")
 	CoordinatorSuspected  = defineEvent("coordinator_suspected")
 	SlownessEnded         = defineEvent("slowness_ended")
+	SlowLinkDetected      = defineEvent("slow_link_detected")
 	JitterDetected        = defineEvent("jitter_detected")
 	SlowDiskDetected      = defineEvent("slow_disk_detected")
 	SnapshotSent          = defineEvent("snapshot_sent")

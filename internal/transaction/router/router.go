@@ -98,13 +98,14 @@ type callSlot struct {
 }
 
 // route is the last known leaseholder of a group. relay is a follower that
-// reaches the leaseholder when this node does not.
+// reaches the leaseholder when this node does not, or only slowly.
 type route struct {
 	leader, relay kv.NodeID
 	// nextCheckAt limits the checks for another leaseholder.
 	nextCheckAt time.Duration
 	// reportedAt is zero, or the time of a ReportOutage that no leaseholder has refuted.
 	reportedAt time.Duration
+	link       linkState
 }
 
 // Router holds the outstanding calls of one event loop.
@@ -123,6 +124,7 @@ type Router struct {
 	// confirmations has the calls that wait for each outstanding wire.Locate.
 	confirmations map[kv.GroupID][]wire.CallID
 	relayChecks   map[kv.GroupID]relayCheck
+	linkChecks    []linkCheck
 	// outages has the groups that are being probed, and outageOrder the same in
 	// a deterministic order.
 	outages     map[kv.GroupID]*outage
@@ -164,7 +166,7 @@ func New(context *eventloop.Context) *Router {
 
 // IsIdle reports whether Tick has nothing to do.
 func (r *Router) IsIdle() bool {
-	return len(r.freeSlots) == len(r.slots) && len(r.outageOrder) == 0 && len(r.reportedGroups) == 0 && len(r.backlog.calls) == 0
+	return len(r.freeSlots) == len(r.slots) && len(r.outageOrder) == 0 && len(r.reportedGroups) == 0 && len(r.backlog.calls) == 0 && len(r.linkChecks) == 0
 }
 
 // Start sends the call. Its handler runs later, never within Start.
@@ -273,7 +275,7 @@ func (r *Router) findTarget(group kv.GroupID) (target, origin kv.NodeID) {
 	switch {
 	case len(r.outages) > 0 && r.outages[group] != nil:
 		return 0, 0
-	case !r.context.Liveness.IsSuspected(route.leader):
+	case !r.context.Liveness.IsSuspected(route.leader) && !r.prefersRelay(route):
 		return route.leader, 0
 	case route.relay != 0 && !r.context.Liveness.IsSuspected(route.relay):
 		r.context.Liveness.Watch(route.leader, r.context.Now)
@@ -312,6 +314,9 @@ func (r *Router) send(call *Call) {
 	}
 	if call.Credit != nil && !r.acquireCredit(call, target == call.target) {
 		return
+	}
+	if origin != 0 && r.routes[call.Group].link.isSlow {
+		r.startLinkCheckIfDue(call.Group)
 	}
 	r.backlog.inFlightCount++
 	if target != call.target || call.waiting {
@@ -354,6 +359,8 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	switch {
 	case isRedirect && isAnnouncement(envelope.CallID):
 		r.handleAnnouncement(envelope.Group, envelope.From, redirect.Leader)
+	case isRedirect && isLinkProbe(envelope.CallID):
+		r.handleLinkProbeResponse(envelope.Group, envelope.From, redirect.Leader)
 	case isProxyProbe(envelope.CallID):
 		r.recordProxy(envelope)
 	case call == nil:
@@ -416,6 +423,7 @@ func (r *Router) Tick() {
 	if invariants.Enabled {
 		r.checkSlots()
 	}
+	r.endLinkChecks()
 	now, maySkip := r.context.Now, !r.hasNewRoute
 	r.hasNewRoute = false
 	r.trimSlots()
@@ -434,7 +442,9 @@ func (r *Router) Tick() {
 			r.resend(call)
 		case !call.waiting && (r.context.Liveness.IsQuiet(call.target) || r.context.Liveness.IsSlow(call.target)):
 			r.checkRoute(call.Group)
+			r.checkLinkIfOverdue(call)
 		case !call.isRelayed:
+			r.checkLinkIfOverdue(call)
 			r.slots[slot].recheckAt, r.slots[slot].target = min(now+recheckInterval, call.Deadline), call.target
 		}
 	}
@@ -474,7 +484,7 @@ func (r *Router) isResendDue(call *Call) bool {
 	switch route, age := r.getOrCreateRoute(call.Group), r.context.Now-call.sentAt; call.target {
 	case route.leader:
 		// A relay that has become the leader may have passed the request to its predecessor.
-		return age >= r.getResendInterval(call) || call.isRelayed
+		return age >= r.getResendInterval(call) || call.isRelayed || (r.prefersRelay(route) && call.isSmallPrepare())
 	case route.relay:
 		return age >= relayResendInterval && r.admitRelayedResend(call)
 	default:

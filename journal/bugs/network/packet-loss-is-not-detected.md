@@ -18,7 +18,7 @@ The [jitter](../../replication/jitter.md) of a node includes the longest round t
 unanswered heartbeat. With the same loss from nftables, the node gave up its leases. The median was then 7 ms and the p99
 72 ms, on cores that also ran other tests.
 
-The router has the same mistake for [one slow link](degraded-links-are-not-detected.md).
+The router had the same mistake for [one slow link](degraded-links-are-not-detected.md).
 
 ## Test
 

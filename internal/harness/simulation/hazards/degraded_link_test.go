@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -94,6 +93,48 @@ func TestCoordinatorUsesARelayInsteadOfASlowLink(t *testing.T) {
 			func(frame *simulation.Frame, queueTime time.Duration) time.Duration {
 				return queueTime + time.Duration(len(frame.Data))*time.Second/bytesPerSecond
 			})
-		testcheck.ExpectFailure(t, "One slow link delays or fails the transactions that cross it", s.checkLoadAfterReaction(s.rival, maxLatency))
+		s.requireSuccess(s.checkLoadAfterReaction(s.rival, maxLatency))
 	})
+}
+
+// countRelayedPrepares returns how many batches of Prepares a second of transfers sends through a relay.
+func (s *slowScript) countRelayedPrepares(coordinator *simulation.Host) (count int) {
+	sent := s.recordMessages(messages{class: prepares, from: coordinator})
+	s.runLoad(coordinator, time.Second)
+	for _, envelope := range sent.envelopes {
+		if envelope.Origin != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestCoordinatorLeavesItsRelayOnceTheLinkIsFastAgain(t *testing.T) {
+	s := startSlowScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	s.queueFrames(func(frame *simulation.Frame) bool {
+		return !frame.Urgent && frame.From == s.rival.GetID() && frame.To == leader.GetID()
+	},
+		func(*simulation.Frame, time.Duration) time.Duration { return 2 * time.Second })
+	s.runLoad(s.rival, time.Second)
+	requireBelow(s.script, "commit_latency", s.runLoad(s.rival, 6*time.Second), 2*fastCommitLatency)
+	requireBelow(s.script, "min_relayed_count", 0, s.countRelayedPrepares(s.rival))
+
+	s.healFaults()
+	s.runLoad(s.rival, 6*time.Second)
+	requireEqual(s.script, "relayed_count", s.countRelayedPrepares(s.rival), 0)
+}
+
+func TestLateResponsesOfALeaseholderSelectNoRelay(t *testing.T) {
+	const ms = time.Millisecond
+	for name, injectFault := range map[string]slowFault{"slow shards": makeShardFault(0, 300*ms, ms), "slow disks": makeDiskFault(300 * ms)} {
+		t.Run(name, func(t *testing.T) {
+			s := startSlowScript(t)
+			for _, host := range s.cluster.Hosts[:6] {
+				injectFault(s, host)
+			}
+			s.runLoad(s.rival, 5*time.Second)
+			s.requireEventCount("slow_link_detected", 0)
+		})
+	}
 }
