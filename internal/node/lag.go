@@ -69,7 +69,7 @@ func (c *controlLoop) sampleLagIfDue() {
 	lag, isPending := sampler.logProbe.measureLag(now), sampler.logProbe.isPending()
 	if sampler.dueAt != 0 {
 		lag = max(lag, now-sampler.dueAt)
-		c.sampleWakeDelay(now - sampler.dueAt)
+		c.sampleJitter(now - sampler.dueAt)
 	}
 	sampler.dueAt = now + meanLagSampleInterval/2 + time.Duration(c.context.Random.Int64N(int64(meanLagSampleInterval)))
 	for index, s := range c.node.shards {
@@ -123,8 +123,12 @@ func (c *controlLoop) sampleSyncDuration() {
 	}
 }
 
-func (c *controlLoop) sampleWakeDelay(delay time.Duration) {
-	switch hasChanged, jitter := c.node.liveness.ObserveWakeDelay(c.context.Now, delay, c.node.getBusyLag()); {
+func (c *controlLoop) sampleJitter(wakeDelay time.Duration) {
+	var shardLag time.Duration
+	for index := range c.node.shards {
+		shardLag = max(shardLag, c.lagSampler.shardProbes[index].measureLag(c.context.Now))
+	}
+	switch hasChanged, jitter := c.node.liveness.ObserveLoopDelays(c.context.Now, wakeDelay, shardLag, c.node.getBusyLag()); {
 	case !hasChanged:
 	case c.node.liveness.HasJitter():
 		c.context.Metrics.Count(metrics.JitterDetected)

@@ -12,7 +12,8 @@ import (
 // sets the cluster's tail latency without being slow. Such a node is found by its jitter:
 //
 //  1. The inputs are how late the control loop wakes, and how much the heartbeats' round trips vary. Neither includes
-//     the work of transactions, so leaders, coordinators and idle followers are comparable.
+//     the work of transactions, so leaders, coordinators and idle followers are comparable. A kernel favors a thread as light as
+//     that loop, so the shards' lag beyond their own batches counts too, on a node that leads or has given up its leases.
 //  2. The node keeps the greatest input of each recent period. Its jitter is their median, which no single pause changes.
 //  3. It reports a higher quantile to its peers, so a delay that they share reaches their reports before its own median.
 //  4. While its jitter is far above the reports of its groups' better replicas, it is degraded, and gives up its leases and clients.
@@ -25,6 +26,8 @@ const (
 	linkPeriod = 8 * heartbeatInterval
 	// minJitterMargin is raised to the round trip to the nearest replica, which a client may have to pay for leaving.
 	minJitterMargin = 2 * time.Millisecond
+	// shardLagMargin covers a batch that is longer than the standing delay shows. A degraded node has few batches, and gets no margin.
+	shardLagMargin = 3 * time.Millisecond
 	// waitsPerRoundTrip converts the delay of a heartbeat to that of one loop: both nodes send and receive.
 	waitsPerRoundTrip = 4
 	// A degraded node has less work, so it recovers only below recoveryPercent of the limit.
@@ -76,7 +79,7 @@ func (j *peerJitter) observeRoundTrip(roundTrip time.Duration) {
 // jitterDetector belongs to the control loop.
 type jitterDetector struct {
 	slownessDetector
-	wakeDelays                       periodMaxima
+	wakeDelays, shardDelays          periodMaxima
 	wakePeriodEndAt, linkPeriodEndAt time.Duration
 	// linkMedian and linkUpperQuartile are those of the best link.
 	linkMedian, linkUpperQuartile time.Duration
@@ -89,11 +92,15 @@ type jitterDetector struct {
 // HasJitter reports whether this node's jitter makes it degraded. Any goroutine may call it.
 func (t *Tracker) HasJitter() bool { return t.lag.hasJitter.Load() }
 
-// ObserveWakeDelay takes how late the control loop is for a lag sample, and reports whether HasJitter has changed.
-// busyLag is as in ObserveLag.
-func (t *Tracker) ObserveWakeDelay(now, delay, busyLag time.Duration) (hasChanged bool, jitter time.Duration) {
+// ObserveLoopDelays takes how late the control loop is for a lag sample, and the longest wait for a shard. It reports
+// whether HasJitter has changed. busyLag is as in ObserveLag.
+func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Duration) (hasChanged bool, jitter time.Duration) {
 	d := &t.lag.jitter
-	d.wakeDelays.observeSample(delay)
+	d.wakeDelays.observeSample(wakeDelay)
+	if !d.isSlow {
+		shardLag -= shardLagMargin
+	}
+	d.shardDelays.observeSample(shardLag - busyLag)
 	t.observeMissingReplies(now)
 	if now >= d.linkPeriodEndAt {
 		d.linkPeriodEndAt = now + linkPeriod
@@ -102,8 +109,14 @@ func (t *Tracker) ObserveWakeDelay(now, delay, busyLag time.Duration) (hasChange
 	if now >= d.wakePeriodEndAt {
 		d.wakePeriodEndAt = now + wakePeriod
 		d.wakeDelays.endPeriod()
+		d.shardDelays.endPeriod()
 	}
-	d.median, d.upperQuartile = max(d.wakeDelays.median, d.linkMedian), max(d.wakeDelays.computeUpperQuartile(), d.linkUpperQuartile)
+	d.median = max(d.wakeDelays.median, d.linkMedian)
+	d.upperQuartile = max(d.wakeDelays.computeUpperQuartile(), d.shardDelays.computeUpperQuartile(), d.linkUpperQuartile)
+	// A coordinator's load would pass to a node outside its groups, where measureLoadJitter cannot see it.
+	if t.leaderCount.Load() > 0 || d.isSlow || t.lag.isSlow {
+		d.median = max(d.median, d.shardDelays.median)
+	}
 	limit := t.computeJitterLimit(now)
 	if d.isSlow {
 		t.measureLoadJitter(now, d.median > limit)

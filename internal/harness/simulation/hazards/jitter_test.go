@@ -70,6 +70,16 @@ func TestStarvedLeaderAmongNoisyPeersPassesItsLeaseToTheBetterOne(t *testing.T) 
 	}
 }
 
+func TestLeaderWhoseShardsAloneAreDelayedLosesItsLease(t *testing.T) {
+	s := startSlowScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	makeShardFault(0, 13*time.Millisecond, 4*time.Millisecond)(s, leader)
+	s.runLoad(s.coordinator, jitterReactionTime)
+	s.runFor(20 * time.Second)
+	s.requireEventCount("leader_elected", 1)
+	s.requireEventCount("slowness_detected", 0)
+}
+
 func TestJitterThatFollowsTheLeaseStopsMovingIt(t *testing.T) {
 	s := startSlowScript(t)
 	first, second, third := s.getInitialMembers(bob)
