@@ -37,7 +37,20 @@ its clients. Unlike a slow node, it keeps its promises, and nobody recovers its 
 
 ## Results
 
-In the simulation, 15 nodes run transfers while one runs for half of the time (`TestTransferLatencyBesideANodeThatRunsHalfOfTheTime`). The steady p99 is 5.3 ms.
+On an otherwise idle 32-core virtual machine, 9 memory-backed nodes ran 20,000 transfers/s. One was stopped and continued by signals in equal slices. Cells are the median of the p99 of ten seconds
+in ms, from about 5 s into the fault, with one value per run. The builds alternated, and no transfer failed.
+
+| Slice | v0.1.2 | With the detector |
+|---|--:|--:|
+| No fault | Not run | 9.4, 9.0, 8.0 |
+| 5 ms | Not run | 8.0 |
+| 10 ms | 19.3, 18.0, 17.9 | 9.5, 8.9, 9.2 |
+| 25 ms | Not run | 9.9 |
+
+The second build also has cheaper lease moves and other changes of this release. In three runs of 60 nodes on disk at 50,000/s for 25 s, with 23 cores busy, no node became degraded and no lease moved. On a machine whose other
+work left them 10 cores, unevenly, 10 nodes became degraded in 40 s and 78 leases moved. That cluster was overloaded throughout, and the effect of the moves was not measured.
+
+In the simulation, 15 nodes run transfers while one runs for half of the time (`TestTransferLatencyBesideANodeThatRunsHalfOfTheTime`). The steady p99 is 5.3 ms. The first build measured:
 
 | Role | Slice | p99 in the first second | p99 from 3.5 s |
 |---|--:|--:|--:|
@@ -45,9 +58,33 @@ In the simulation, 15 nodes run transfers while one runs for half of the time (`
 | Follower | 5, 10, 25 ms | 8.2, 10.0, 7.8 | 4.7, 4.6, 5.1 |
 | Coordinator | 5, 10, 25 ms | 8.5, 13.1, 25.7 | 4.7, 4.7, 5.0 |
 
+The first cell includes the end of a late detection: slices of 5 ms are close to the limit, and in phase with the heartbeats.
+
+**A changing tenth.** One or two of those 15 nodes pause at random for 30 s, with gaps of up to twice the longest pause, and the choice changes after each phase. Cells are v0.1.2 and then the detector without the shards' lag.
+
+| Pauses | Phase | p90 in ms | p99 in ms | Leaders elected |
+|---|--:|--:|--:|--:|
+| 20 to 200 ms | 0.5 s | 67, 67 | 169, 170 | 19, 43 |
+| | 3 s | 5.6, 5.6 | 140, 138 | 52, 58 |
+| | 10 s | 4.4, 4.4 | 6.2, 5.7 | 12, 12 |
+| 5 to 30 ms | 0.5 s | 15, 15 | 30, 30 | 0, 41 |
+| | 3 s | 15, 11 | 30, 28 | 0, 48 |
+| | 10 s | 17, 4.6 | 30, 23 | 0, 18 |
+
+**The p99 gains almost nothing there.** Long pauses already made a node slow, and a detector helps the p99 only if the fault lasts about a hundred times its reaction. The moves that came too late cost nothing visible.
+
+## Wrong guesses
+
+- **That the control loop shows a starved node.** Three real nodes had a core each, with 3, 3 and 20 busy processes, at 500 transfers/s. The starved node's control loop woke 4.0 ms late at the p90, against 1.7 and 2.8 on its
+  peers, because the kernel favors light threads. Its shards waited 19.5 ms, against 2.1 and 2.4. It kept its leases for most of 40 s, at a p99 of 41 to 125 ms. The shards' lag beyond their standing delay now counts too, but only on a node that
+  leads or has given up its leases: a coordinator's load would move to a node whose reports it does not get.
+- **That one period suits both inputs.** With 400 ms, slices of 5 ms took 3.5 s to detect. With 200 ms they did too, because a period then often has no long sample.
+- **That clients can treat such a node like a slow one.** The Go client closed its connection if any call was in progress 400 ms after the report, which aborts open transactions on a node that responds within milliseconds. It now
+  does so only once a call has been outstanding for that long.
+
 ## Costs and limits
 
-- Detection takes about 2 s, or 3 s for packet loss, and a shorter fault moves nothing.
-- Jitter that stays on one shard's core does not delay the control loop, and is left to the slow-node detector.
-- A Go client closes its connection to a degraded node if that still has calls after the silence timeout. An interactive transaction with a call in progress there is retried once.
+- Detection takes 2 to 4 s, and a shorter fault moves nothing.
+- A node near the limit can give up and regain its leases several times a minute, if each recovery lasts longer than 15 s. Beside 1, 2 and 12 busy processes, the second node did so twice in 40 s.
+- A get whose local follower pauses is repeated with the leader's own confirmation, which takes up to three round trips instead of one. A relay is chosen by its response, not by its jitter. Neither was measured.
 - If both other replicas pause, a healthy node's best link varies as much as the better of them. It is then not preferred to that one, and each of its commits would wait for one of them anyway.
