@@ -219,7 +219,7 @@ The [design decisions](../README.md) have their own index.
 ## Peer network
 
 - [A connected node declared itself isolated](network/connected-node-declares-itself-isolated.md)
-- [One slow link is not detected](network/degraded-links-are-not-detected.md)
+- [One slow link failed transfers that a cut link served](network/degraded-links-are-not-detected.md)
 - [A node with packet loss kept its leases](network/packet-loss-is-not-detected.md)
 - [Failed handshakes counted as contact](network/failed-handshakes-count-as-contact.md)
 - [The follower of a deposed leader counted as a relay](network/follower-of-a-deposed-leader-counts-as-a-relay.md)
