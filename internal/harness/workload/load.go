@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -76,14 +77,30 @@ func (c *Config) countBulkReaders() (count int) {
 	return count
 }
 
+func (c *Config) countNeededProcessors() int {
+	const closedLoopCount, spareCount, transfersPerProcessor = 8, 2, 20_000
+	// A unary call costs this many times as much as a call of the Go client.
+	const unaryCostFactor = 3
+	costFactor := 1
+	if c.API == APIGRPC {
+		costFactor = unaryCostFactor
+	}
+	if c.Rate == 0 {
+		return costFactor * closedLoopCount
+	}
+	const callsPerStatement = 3
+	callRate := c.Rate * math.Round(1+c.ReadsPerTransfer+callsPerStatement*c.StatementsPerTransfer)
+	return c.countBulkReaders() + min(costFactor*closedLoopCount, spareCount+costFactor*int(math.Ceil(callRate/transfersPerProcessor)))
+}
+
 // runLoad runs the warm-up and the measured interval, and returns when every
 // request has its response.
 func (r *run) runLoad(ctx context.Context, recorder *recorder) (loadUsage, error) {
 	l := &Load{run: r, recorder: recorder}
-	l.workers, l.deadlines = l.newWorkers(), newDeadlineCache(r.config.Timeout)
 	if r.config.LimitProcessors {
-		defer l.limitProcessors()()
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.config.countNeededProcessors())))
 	}
+	l.workers, l.deadlines = l.newWorkers(), newDeadlineCache(r.config.Timeout)
 	l.origin = time.Now().Add(r.config.Warmup)
 	l.endOffset.Store(int64(r.config.Duration))
 	if r.config.DuringLoad != nil {

@@ -59,12 +59,6 @@ func (p *workerPool[Job]) recordRejection() {
 	}
 }
 
-func (p *workerPool[Job]) countRunningJobs() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.runningCount
-}
-
 func (p *workerPool[Job]) getLimitLocked() int {
 	return p.maxWorkerCount - p.rejectionDebt/jobsPerRejection
 }
