@@ -144,6 +144,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Measuring a store of 100 GB and 1 TB](performance/large-store-benchmarks.md)
 - [Attributing the p99 to stages](performance/latency-attribution.md)
 - [Why a long run has four times the p99 of a short one](performance/long-run-tail.md)
+- [A stall that all disks share](performance/shared-stalls.md)
 - [The loops' I/O, cores and heap](performance/loop-io.md)
 - [What a slow loop iteration does](performance/loop-stalls.md)
 - [Measurements against the targets](performance/measurements.md)

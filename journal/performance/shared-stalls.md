@@ -1,0 +1,92 @@
+# A stall that all disks share
+
+## Problem
+
+Sixty local nodes share one disk, which has slow phases. In one of them, the slowest 1% of the transfers spent 398 ms in syncs, and another 675 ms in routing and admission.
+No node had failed. Other runs fell to a p99 of 5 s and failed transfers.
+
+## Method
+
+`scripts/measure-stall.sh` puts a local cluster into a blkio cgroup, and either blocks its writes or limits their bandwidth. The kernel grants that bandwidth in slices of 100 ms, so a limit
+gives syncs of 100 or 200 ms. A throwaway patch logged each node's window, queue, sync times, standing delays, congestion delay and events once per second.
+A sweep in virtual time gave 15 nodes complete stalls, stalls that end at different times, equally slow syncs, exponentially distributed syncs, and pauses of two random nodes.
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The window followed the round time, a median of finished samples. It then doubled at most once per round time, which had become 500 ms | With syncs of 100 ms, 7,200 requests were queued for 2 s. The slowest 1% spent 531 ms in admission and 306 in syncs | The window makes room at once for the arrivals of three times the sync in progress (`admission/sync_wait.go`) |
+| The congestion delay counted only waits that had ended, so a complete stall left it at zero | Clients went from 6 coordinators to 25, and three stalls of 1.2 s repeated 69,604 calls | It includes the peak lag that two zones share |
+| The durable ceiling led by the typical sync. One long sync among slow ones let all leases lapse, and a redirected request waited for the ceiling's sync and then for its own | In virtual time, a stall of 900 ms among syncs of 80 ms caused 13,253 redirects | The ceiling leads by the congestion delay |
+| A node's median sync rose before its peers' reports did | With equal syncs of 200 ms, 4 of 15 nodes reported a slow disk. Each move of a lease then took 1.5 s | The limit of a slow disk includes the congestion delay |
+
+## Each change's own gain
+
+In virtual time, with the tests of `simulation/shared_stall_test.go`. Each row depends on one change.
+
+| Change | Case | Before | After |
+|---|---|--:|--:|
+| The window | 4,000 transfers/s through one node, and syncs that rise to 200 ms: p95 | 596 ms | Under 450 ms |
+| The congestion delay | A stall of 1.5 s: repeated calls; the load that a coordinator with a queue reports | 3,226; 306% | 0; under 100% |
+| The ceiling | The stall among slow syncs: redirects | 13,253 | 0 |
+| The limit of a slow disk | Syncs of 83 to 500 ms for 5 s: p99; moved leases | 1,870 ms; 6 | 697 ms; 0 |
+
+## Real processes
+
+The first three changes together, on 30 nodes at 20,000 transfers/s, without PGO, on a machine with other work. These are single runs.
+
+| Fault | Version | p99, ms | Syncs of the slowest 1%, ms | Ratio | Repeated calls | Moved leases |
+|---|---|--:|--:|--:|--:|--:|
+| 100 MiB/s for 12 s | b943da1c | 794 | 306 | 2.6 | 2 | 0 |
+| | b2540858 | 413 | 381 | **1.08** | 0 | 0 |
+| Three stalls of 1.2 s | b943da1c | 1,434 | 805 | 1.8 | 69,604 | 0 |
+| | b2540858 | 1,353 | 625 | 2.2 | 735 | 18 |
+
+No transfer failed. In the last row, the p99 is 1.13 times the stall, but the trace counts part of the stall as routing. Its leases moved after one false report of a slow disk, which the fourth change addresses.
+
+### A single stall keeps its queue
+
+The first version opened the window for a whole stall. Those requests end together and in no order, so the oldest may wait for all others, while a queue serves them in the order of arrival.
+Since 18a1d989, a sync counts for at most 75 ms or twice the previous one, and the window does not grow beyond that in a stall. At 50 ms, the onset of slow syncs had a p95 of 457 ms in virtual time, above its test's 450.
+
+Nine nodes at 30,000 transfers/s had two stalls of 1.2 s. The runs alternated, on a machine with other work.
+
+| Version | p99, ms | Ratio to the syncs | Failed | Moved leases |
+|---|---|---|---|---|
+| The window opens for the whole stall | 1,436; 1,246 | 4.4; 1.03 | 2; 0 | 0 |
+| 18a1d989 | 1,236; 1,219 | **1.11; 1.05** | 0 | 0 |
+
+The second pair hardly differs, so the other work may explain the first. In a model, the started requests after a stall of 1 s at 10,000/s fell from 8,794 to under 2,400.
+
+### Not kept: more processors for the generator
+
+The generator has 5 processors at 50,000/s, which serve about 86,000/s with a backlog. 8a20a2b3 gave it 8 while it had one. Nine nodes on 250 MiB/s then had a p99 of 150 and 166 ms, against 120 and 172 without it,
+and ratios of 2.7 and 1.17 against 1.37 and 1.04. The next commit removes it.
+
+## What stands in the way
+
+**No valid run of 60 nodes with an injected fault exists.** All had a starved generator (see the last wrong guess), or a machine that lacked many of its cores.
+
+One run of 110 s without an injected fault, with the first three changes, met a slow phase of the real disk. For 12 s its mean sync rose from 21 to 200 ms, with an empty queue, no lapsed lease and no move.
+But the commits fell to 41,000/s, and the longest standing delay of a loop rose to 100 ms and then above 300. They kept falling, to 5,000/s, after the syncs had recovered, and **336,645 transfers failed.** The host took 3.8 cores on average
+in that run, at unknown times, so the collapse may be a shortage of cores. It may also be the cost of 65,000 started requests. That was not traced.
+
+Sixty nodes and their generator use about 27 of 32 cores, and drained a backlog at 60,000 to 75,000/s. A stall therefore leaves a backlog for at least twice its own duration.
+
+A pause above 100 ms counts as a failure, by design. With pauses of 20 to 200 ms on 9 nodes, 17f167f2 had a p99 of 111 ms, and elected 10 leaders in 6 s. Nothing here changes that.
+A stall of 3 s in virtual time makes its groups count as unavailable after about 2 s, and clients must repeat those requests.
+
+## Costs
+
+- For about 4 s after a stall that two zones share, promises and the timeouts of suspicion are up to 1 s longer. A refused dial and reports of silence end a promise as early as before.
+- A node that restarts at once in a congested cluster may step cluster time by up to 1 s more, because its ceiling leads further.
+- If a stall outlasts the timeout, the started commits are ambiguous. The window therefore takes the arrivals of at most a quarter of the timeout, and nothing extra once started requests time out.
+
+## Wrong guesses
+
+| Guess | Result |
+|---|---|
+| A lapsed ceiling redirects the callers of all proposed entries | Their responses come from the followers. Keeping the callers changed 26 redirects to 25, and was not kept |
+| Event loops block on the stalled file system | No thread of 15 nodes was in an uninterruptible wait in any of 7 stalls |
+| The client library costs more per transfer with a backlog | With responses after 500 ms instead of 3.5, the generator needed 58 µs instead of 48. One collection took 138 ms, for 104 MB of stacks |
+| The script can use `cluster start` | Its nodes each have a session, and the kernel's autogroups then gave the generator the CPU share of one node. On 60 nodes, the generator's queues were most of the latency, which spoiled every such run. The runs of 30 nodes above had that script too, but spent at most 348 ms in the client, and 17 with the limit |
