@@ -71,8 +71,6 @@ One run of 110 s without an injected fault, with the first three changes, met a 
 But the commits fell to 41,000/s, and the longest standing delay of a loop rose to 100 ms and then above 300. They kept falling, to 5,000/s, after the syncs had recovered, and **336,645 transfers failed.** The host took 3.8 cores on average
 in that run, at unknown times, so the collapse may be a shortage of cores. It may also be the cost of 65,000 started requests. That was not traced.
 
-Sixty nodes and their generator use about 27 of 32 cores, and drained a backlog at 60,000 to 75,000/s. A stall therefore leaves a backlog for at least twice its own duration.
-
 A pause above 100 ms counts as a failure, by design. With pauses of 20 to 200 ms on 9 nodes, 17f167f2 had a p99 of 111 ms, and elected 10 leaders in 6 s. Nothing here changes that.
 A stall of 3 s in virtual time makes its groups count as unavailable after about 2 s, and clients must repeat those requests.
 
@@ -87,6 +85,5 @@ A stall of 3 s in virtual time makes its groups count as unavailable after about
 | Guess | Result |
 |---|---|
 | A lapsed ceiling redirects the callers of all proposed entries | Their responses come from the followers. Keeping the callers changed 26 redirects to 25, and was not kept |
-| Event loops block on the stalled file system | No thread of 15 nodes was in an uninterruptible wait in any of 7 stalls |
 | The client library costs more per transfer with a backlog | With responses after 500 ms instead of 3.5, the generator needed 58 µs instead of 48. One collection took 138 ms, for 104 MB of stacks |
 | The script can use `cluster start` | Its nodes each have a session, and the kernel's autogroups then gave the generator the CPU share of one node. On 60 nodes, the generator's queues were most of the latency, which spoiled every such run. The runs of 30 nodes above had that script too, but spent at most 348 ms in the client, and 17 with the limit |
