@@ -2,8 +2,10 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -58,12 +60,20 @@ func (l *ledger) readStatement(ctx context.Context, db *client.DB, result *state
 	if result.balance, err = parseBalance(result.owner, row); err != nil {
 		return err
 	}
+	return l.readEntries(entrySpan, snapshot.Scan(ctx, entrySpan, client.ScanOptions{Reverse: true, Limit: statementEntryCount}), result)
+}
+
+// readEntries validates the rows of a failed scan too, so that a transient error cannot hide a wrong row.
+func (l *ledger) readEntries(entrySpan client.Span, scan iter.Seq2[client.Row, error], result *statement) error {
 	rows := make([]client.Row, 0, statementEntryCount)
-	for row, err := range snapshot.Scan(ctx, entrySpan, client.ScanOptions{Reverse: true, Limit: statementEntryCount}) {
+	for row, err := range scan {
 		if err != nil {
-			return err
+			return cmp.Or(l.parseEntries(entrySpan, rows, result), err)
 		}
-		rows = append(rows, row)
+		// parseEntries rejects the first row beyond the limit, so a scan without an end fails too.
+		if rows = append(rows, row); len(rows) > statementEntryCount {
+			break
+		}
 	}
 	return l.parseEntries(entrySpan, rows, result)
 }
