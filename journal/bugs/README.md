@@ -273,6 +273,7 @@ The [design decisions](../README.md) have their own index.
 
 - [TypeScript's shared backoff outlasted an outage](clients/typescript-backoff-outlasts-an-outage.md)
 - [A Python process crashed at its exit beside daemon threads](clients/python-crashes-at-exit.md)
+- [A Python process aborted at its exit beside daemon threads that log](clients/python-aborts-at-exit-beside-daemon-threads.md)
 - [An open transaction kept every answered step](clients/answered-steps-escape-memory-budget.md)
 - [The attempt of a batch was still too short for its upload](clients/batch-attempt-too-short-for-its-upload.md)
 - [One black-holed connection stalled requests for over 2 s](clients/black-holed-connection-stalls-requests.md)
@@ -487,3 +488,4 @@ The [design decisions](../README.md) have their own index.
 - [A test of reservations failed after a lease move](testing/reservation-test-fails-after-a-lease-move.md)
 - [The test of a silent client behind unread input misses its lock](testing/unread-input-test-misses-its-lock.md)
 - [A test of unread streams did not always pause its input](testing/unread-stream-test-never-pauses-its-input.md)
+- [A transient error hid a wrong row of a statement](testing/transient-error-hides-a-wrong-statement-row.md)

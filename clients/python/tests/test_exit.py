@@ -1,5 +1,6 @@
 """Tests of the interpreter's exit."""
 
+import os
 import subprocess
 import sys
 import unittest
@@ -34,6 +35,55 @@ atexit.register(id, Reporter())
 """
 )
 
+# The finalizer of Reporter runs after the client's, and extends the time in which a daemon thread could log an error.
+PROGRAM_WITH_DAEMON_THREADS = """
+import atexit, logging, socket, threading, time
+
+@atexit.register
+def join_thread_at_exit():
+    can_call.set()
+    joined_thread.join()
+
+import parakv
+silent_server = socket.create_server(("127.0.0.1", 0))
+endpoints = [f"127.0.0.1:{silent_server.getsockname()[1]}"]
+client = parakv.Client(endpoints, timeout_seconds=300)
+short_timeout_client = parakv.Client(endpoints, timeout_seconds=0.2)
+can_call, is_closed = threading.Event(), threading.Event()
+
+def print_error(client):
+    try:
+        client.get_rows(["key"])
+    except Exception as error:
+        print(type(error).__name__)
+
+def run_calls(call):
+    while True:
+        try:
+            call()
+        except Exception:
+            logging.exception("the call failed")
+
+class Reporter:
+    def __del__(self):
+        is_closed.set()
+        time.sleep(0.5)
+        print_error(client)
+        client.close()
+
+for call in [
+    lambda: client.get_rows(["key"]),
+    lambda: client.commit_batch([parakv.put("key", "value")]),
+    lambda: client.run_transaction(lambda transaction: transaction.get_rows(["key"])),
+    lambda: next(client.read_changes(1)),
+    lambda: is_closed.wait() and client.get_rows(["key"]),
+]:
+    threading.Thread(target=run_calls, args=(call,), daemon=True).start()
+joined_thread = threading.Thread(target=lambda: can_call.wait() and print_error(short_timeout_client), daemon=True)
+joined_thread.start()
+atexit.register(id, Reporter())
+"""
+
 
 class ExitTest(unittest.TestCase):
     def test_open_client_serves_exit_handlers_and_does_not_delay_the_exit(self) -> None:
@@ -43,3 +93,10 @@ class ExitTest(unittest.TestCase):
     def test_worker_has_stopped_after_the_last_exit_handler(self) -> None:
         output = subprocess.check_output([sys.executable, "-c", PROGRAM_WITH_THREAD_REPORT], text=True, timeout=120)
         self.assertEqual(output, "True\nFalse\n")
+
+    def test_exit_raises_no_error_in_daemon_threads_and_blocks_no_handler_or_finalizer(self) -> None:
+        environment = {name: value for name, value in os.environ.items() if name != "PYTHONUNBUFFERED"}
+        command = [sys.executable, "-c", PROGRAM_WITH_DAEMON_THREADS]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, env=environment, check=False)
+        self.assertEqual(result.stderr[-1000:], "")
+        self.assertEqual((result.returncode, result.stdout), (0, "TransportError\nClientClosedError\n"))

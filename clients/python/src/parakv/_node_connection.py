@@ -54,7 +54,7 @@ class NodeConnection:
         call = Call(path, limits.encode_request(request), limits, handle_result)
         try:
             self._submit_call(call)
-            return response_class.FromString(_wait_for_response(results, limits.get_remaining_seconds()) or b"")
+            return response_class.FromString(self._wait_for_response(results, limits.get_remaining_seconds()) or b"")
         except BaseException:
             self._submit_cancellation(call)
             raise
@@ -74,7 +74,7 @@ class NodeConnection:
             self._submit_call(call)
             while True:
                 call.read_permits.put(True)
-                data = _wait_for_response(results, min(limits.get_remaining_seconds(), response_timeout_seconds))
+                data = self._wait_for_response(results, min(limits.get_remaining_seconds(), response_timeout_seconds))
                 if data is None:
                     return
                 yield response_class.FromString(data)
@@ -100,7 +100,18 @@ class NodeConnection:
 
     def _submit_call(self, call: Call) -> None:
         if not self._worker.submit_task(lambda: self._start_call(call)):
+            self._worker.block_daemon_thread_at_exit()
             raise convert_status("CANCELLED", "the client is closed")
+
+    def _wait_for_response(self, results: SimpleQueue[Result], timeout_seconds: float) -> bytes | None:
+        try:
+            result = results.get(timeout=max(timeout_seconds, 0))
+        except Empty:
+            result = convert_status("DEADLINE_EXCEEDED", f"no response within timeout_seconds={timeout_seconds:.3f}")
+        self._worker.block_daemon_thread_at_exit()
+        if isinstance(result, RequestError):
+            raise result
+        return result
 
     def _submit_cancellation(self, call: Call) -> None:
         self._worker.submit_task(lambda: self._channel.cancel_call(call, "the caller has left"))
@@ -165,13 +176,3 @@ class NodeConnection:
 
     def _handle_health(self, data: bytes) -> None:
         self.is_serving = HealthResponse.FromString(data).status == SERVING_STATUS_SERVING
-
-
-def _wait_for_response(results: SimpleQueue[Result], timeout_seconds: float) -> bytes | None:
-    try:
-        result = results.get(timeout=max(timeout_seconds, 0))
-    except Empty:
-        result = convert_status("DEADLINE_EXCEEDED", f"no response within timeout_seconds={timeout_seconds:.3f}")
-    if isinstance(result, RequestError):
-        raise result
-    return result

@@ -61,6 +61,7 @@ class NodePool:
 
     def check_open(self) -> None:
         if self._is_closed:
+            self._worker.block_daemon_thread_at_exit()
             raise ClientClosedError("the client is closed")
 
     def select_node(self) -> NodeConnection:
@@ -95,13 +96,16 @@ class NodePool:
         self._is_closed = True
         self._worker.submit_task(self._cancel_calls)
         # A signal handler cannot wait for the commit that it has interrupted.
-        if all(commit.thread_id != threading.get_ident() for commit in self._commits.copy()):
+        if all(commit.thread_id != threading.get_ident() for commit in self._list_awaited_commits()):
             self._worker.thread.join(_CLOSE_TIMEOUT_SECONDS)
 
     def close_at_exit(self) -> None:
-        """Close the connections although daemon threads may be committing."""
-        self._commits.clear()
+        """Close the connections although daemon threads may be committing. Their calls never return."""
+        self._worker.exiting_thread_id = threading.get_ident()
         self.close()
+
+    def _list_awaited_commits(self) -> set[_Commit]:
+        return self._commits.copy() if self._worker.exiting_thread_id is None else set()
 
     def _select_endpoint(self) -> _Endpoint:
         candidates = [endpoint for endpoint in self._endpoints if endpoint.connection.is_serving] or self._endpoints
@@ -118,7 +122,7 @@ class NodePool:
         self._stop_if_idle()
 
     def _stop_if_idle(self) -> None:
-        if not self._is_closed or any(time.monotonic() < commit.expiry_time for commit in self._commits.copy()):
+        if not self._is_closed or any(time.monotonic() < commit.expiry_time for commit in self._list_awaited_commits()):
             return
         while self._connections:
             self._connections.pop().close()

@@ -21,6 +21,8 @@ class Worker:
         self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._tick_time = 0.0
         self._is_stopped = False
+        # The thread that finalizes the interpreter, once the last atexit handler has returned.
+        self.exiting_thread_id: int | None = None
         self.thread = threading.Thread(target=self._run_tasks, name="parakv-worker", daemon=True)
 
     def submit_task(self, task: Callable[[], None]) -> bool:
@@ -31,6 +33,14 @@ class Worker:
     def stop(self) -> None:
         """End the thread after the queued tasks. Only a task may call this."""
         self._is_stopped = True
+
+    def block_daemon_thread_at_exit(self) -> None:
+        """Never return to a daemon thread that the interpreter is about to stop.
+
+        The thread would report the error of its call. If it is stopped with the lock of stderr, the process aborts.
+        """
+        if self.exiting_thread_id not in (None, threading.get_ident()) and threading.current_thread().daemon:
+            threading.Event().wait()
 
     def _run_tasks(self) -> None:
         while not self._is_stopped:
