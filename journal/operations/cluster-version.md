@@ -66,6 +66,7 @@ v0.2.0 has cluster version 2, and still writes 1. The mechanism needed no change
   one in ten, and then waited 500 ms. `TestAbandonmentEndsTheEarlierSnapshots` took a timestamp from a clock that led the group's by 50 µs at the
   instant of the abandonment, and failed for 1 of 12 seeds at version 1 too. No lost commit is that recent, so it now reads the group's clocks.
 - Each earlier fixture must open at version 1, and is then finalized and written again.
+- The 250 seeds from 5000 passed with `-tags invariants`. Of them, 29 stayed at version 1, and 19 finalized version 2 amid their faults.
 
 These ran with the real binaries of v0.1.1 (17f167f2) and v0.1.2 (b943da1c) against dec46fdc, on four shared cores:
 
