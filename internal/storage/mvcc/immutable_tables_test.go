@@ -52,6 +52,9 @@ func checkRemovedTables(t *testing.T, fs vfs.FS) {
 		paths, err := filepath.Glob(filepath.Join(options.Directory, "*"+tablefs.TableSuffix+"*"))
 		requireNoError(t, err)
 		for _, path := range paths {
+			if tablefs.IsStagedName(filepath.Base(path)) {
+				continue // A merge in the background may still be writing it.
+			}
 			file, err := os.Open(path)
 			if errors.Is(err, os.ErrNotExist) {
 				continue // Pebble removes obsolete tables in the background.
