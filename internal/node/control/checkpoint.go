@@ -137,7 +137,11 @@ func (c *Checkpointer) getFillRatio(growthBytes raftlog.Position) float64 {
 func (c *Checkpointer) finishCheckpoint() {
 	position := c.startPosition
 	c.config.WriteRecord(position)
-	c.loop.RunDiskTask(c.loop.Store.Flush, func() {
+	flush := c.loop.Store.FlushGradually
+	if len(c.waiters) > 0 {
+		flush = c.loop.Store.Flush
+	}
+	c.loop.RunDiskTask(flush, func() {
 		c.flushedPosition = position
 		c.config.OnFlushed()
 		for _, done := range c.waiters {
