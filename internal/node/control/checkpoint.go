@@ -137,11 +137,7 @@ func (c *Checkpointer) getFillRatio(growthBytes raftlog.Position) float64 {
 func (c *Checkpointer) finishCheckpoint() {
 	position := c.startPosition
 	c.config.WriteRecord(position)
-	flush := c.loop.Store.FlushGradually
-	if len(c.waiters) > 0 {
-		flush = c.loop.Store.Flush
-	}
-	c.loop.RunDiskTask(flush, func() {
+	c.loop.RunDiskTask(c.loop.Store.Flush, func() {
 		c.flushedPosition = position
 		c.config.OnFlushed()
 		for _, done := range c.waiters {

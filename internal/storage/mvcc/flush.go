@@ -15,13 +15,6 @@ const (
 
 // Flush blocks until everything committed before the call is durable.
 func (s *Store) Flush() error {
-	s.pace.urgentCount.Add(1)
-	defer s.pace.urgentCount.Add(-1)
-	return s.FlushGradually()
-}
-
-// FlushGradually is Flush for a caller that can wait for seconds. It delays the node's other work less.
-func (s *Store) FlushGradually() error {
 	return s.flushBufferIf(func(buffer *writebuffer.Buffer) bool { return buffer.GetUsedBytes() > 0 })
 }
 

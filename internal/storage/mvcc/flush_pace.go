@@ -11,11 +11,6 @@ const (
 	minFlushBytesPerSecond = 32 << 20
 	// maxFillDuration keeps an idle period from slowing the flush of a large buffer.
 	maxFillDuration = 6 * time.Second
-	// A flush that nobody waits for may take 1/gradualSpeedFactor of that time, up to maxGradualFillDuration.
-	// The log and the next buffer grow meanwhile, so a slower one would cost disk space and memory.
-	gradualSpeedFactor       = 3
-	minGradualBytesPerSecond = 4 << 20
-	maxGradualFillDuration   = 30 * time.Second
 	// queuedFlushFactor accelerates a flush for which another one waits.
 	queuedFlushFactor = 2
 	// flushHistoryLength is the number of intervals from which the frequency of flushes is taken.
@@ -27,16 +22,14 @@ const (
 type flushPace struct {
 	// flushCount counts the running flush and those that wait for it.
 	flushCount atomic.Int64
-	// urgentCount counts those of them that are calls of Flush.
-	urgentCount atomic.Int64
 	// suspensionCount counts the calls of SuspendFlushPacing that are in effect.
 	suspensionCount atomic.Int64
 	// history is when the latest flushes started, the newest last.
 	history atomic.Pointer[[flushHistoryLength + 1]time.Time]
 
 	// Store.flushMutex guards the fields below.
-	bytesPerSecond, gradualBytesPerSecond float64
-	pacer                                 bytePacer
+	bytesPerSecond float64
+	pacer          bytePacer
 }
 
 func newFlushPace() *flushPace {
@@ -50,26 +43,11 @@ func newFlushPace() *flushPace {
 
 // startFlush precedes the flush of a buffer that got usedBytes within fillDuration.
 func (p *flushPace) startFlush(usedBytes uint64, fillDuration time.Duration) {
-	getFillRate := func(maxDuration time.Duration) float64 {
-		return float64(usedBytes) / min(max(fillDuration, time.Millisecond), maxDuration).Seconds()
-	}
-	p.bytesPerSecond = max(flushSpeedFactor*getFillRate(maxFillDuration), minFlushBytesPerSecond)
-	p.gradualBytesPerSecond = min(max(gradualSpeedFactor*getFillRate(maxGradualFillDuration), minGradualBytesPerSecond), p.bytesPerSecond)
+	fillDuration = min(max(fillDuration, time.Millisecond), maxFillDuration)
+	p.bytesPerSecond = max(flushSpeedFactor*float64(usedBytes)/fillDuration.Seconds(), minFlushBytesPerSecond)
 	history := *p.history.Load()
 	history[copy(history[:], history[1:])] = time.Now()
 	p.history.Store(&history)
-}
-
-// getBytesPerSecond returns the present rate of the running flush.
-func (p *flushPace) getBytesPerSecond() float64 {
-	switch {
-	case p.flushCount.Load() > 1:
-		return queuedFlushFactor * p.bytesPerSecond
-	case p.urgentCount.Load() > 0:
-		return p.bytesPerSecond
-	default:
-		return p.gradualBytesPerSecond
-	}
 }
 
 // getFlushesPerSecond decays once the flushes stop.
@@ -88,8 +66,12 @@ func (s *Store) SuspendFlushPacing() (resume func()) {
 func (s *Store) IsFlushPacingSuspended() bool { return s.pace.suspensionCount.Load() > 0 }
 
 func (s *Store) waitForFlushWrite(byteCount int) {
+	bytesPerSecond := s.pace.bytesPerSecond
+	if s.pace.flushCount.Load() > 1 {
+		bytesPerSecond *= queuedFlushFactor
+	}
 	isBehind := s.IsFlushPacingSuspended() || s.buffers.Load().Active.GetUsedBytes() > s.options.MemtableBytes*2/3
-	if wait := s.pace.pacer.reserveBytes(byteCount, s.pace.getBytesPerSecond()); !isBehind && !s.isSpaceUrgent.Load() && !s.background.isStopped() {
+	if wait := s.pace.pacer.reserveBytes(byteCount, bytesPerSecond); !isBehind && !s.isSpaceUrgent.Load() && !s.background.isStopped() {
 		time.Sleep(wait)
 	}
 }
