@@ -15,6 +15,10 @@ const (
 	queuedFlushFactor = 2
 	// flushHistoryLength is the number of intervals from which the frequency of flushes is taken.
 	flushHistoryLength = 4
+	// Flushes have stopped once none has started for stoppedFlushFactor times the longest of those
+	// intervals, or for maxFlushInterval.
+	stoppedFlushFactor = 2
+	maxFlushInterval   = time.Minute
 )
 
 // flushPace follows the demand, so that flushes run most of the time and slowly. At a
@@ -54,6 +58,15 @@ func (p *flushPace) startFlush(usedBytes uint64, fillDuration time.Duration) {
 func (p *flushPace) getFlushesPerSecond() float64 {
 	history := p.history.Load()
 	return flushHistoryLength / max(history[flushHistoryLength].Sub(history[0]), time.Since(history[1]), time.Millisecond).Seconds()
+}
+
+// haveFlushesStopped reports that no further flush is expected soon.
+func (p *flushPace) haveFlushesStopped() bool {
+	history, longestInterval := p.history.Load(), time.Duration(0)
+	for index := range flushHistoryLength {
+		longestInterval = max(longestInterval, history[index+1].Sub(history[index]))
+	}
+	return time.Since(history[flushHistoryLength]) >= min(stoppedFlushFactor*longestInterval, maxFlushInterval)
 }
 
 // SuspendFlushPacing lets flushes, also a running one, write at full speed until resume is called.

@@ -23,7 +23,10 @@ const (
 	minMergeHeight = 4
 	// minMergeBytesPerSecond finishes the merges of a store that is written slowly or no more.
 	minMergeBytesPerSecond = 1 << 20
-	maxMergeBytesPerSecond = 1 << 30
+	// minLoadedMergeBytesPerSecond replaces it while flushes continue. A rate above their demand would
+	// merge each key range far below its target depth, and so rewrite its rows more often.
+	minLoadedMergeBytesPerSecond = 32 << 10
+	maxMergeBytesPerSecond       = 1 << 30
 	// Imports pause importMarginRunCount runs before a section has a backlog.
 	importMarginRunCount = 8
 	// maxUpperRatio is the largest tier, relative to the upper one, that receives it, and maxMiddleRatio is
@@ -172,8 +175,15 @@ func (s *Store) getMergeRate(l *tableLayout, index int) float64 {
 	case s.isSectionNearBacklog(l, index):
 		return maxMergeBytesPerSecond // Imports or flushes may be waiting.
 	default:
-		return max(bytesPerFlush*s.pace.getFlushesPerSecond(), minMergeBytesPerSecond)
+		return max(bytesPerFlush*s.pace.getFlushesPerSecond(), s.getMinMergeRate())
 	}
+}
+
+func (s *Store) getMinMergeRate() float64 {
+	if s.pace.haveFlushesStopped() {
+		return minMergeBytesPerSecond
+	}
+	return minLoadedMergeBytesPerSecond
 }
 
 // getMergeBacklog is the part of GetBacklog that merges cause. Flushes wait while it is 1.

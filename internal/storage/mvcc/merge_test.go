@@ -271,6 +271,30 @@ func TestMergeRateFollowsTheFrequencyOfFlushes(t *testing.T) {
 	}
 }
 
+func TestMergesExceedTheDemandOfFlushesOnlyOnceThoseHaveStopped(t *testing.T) {
+	const flushInterval = 20 * time.Second
+	store, _ := openManualStore(t, vfs.NewMem(), 4<<10)
+	for range minMergeHeight {
+		putNumberedKeys(t, store, 0, 10)
+	}
+	for _, test := range []struct {
+		interval, idleDuration time.Duration
+		expectsIdleRate        bool
+	}{
+		{flushInterval, 0, false}, {flushInterval, flushInterval, false}, {flushInterval, 2 * flushInterval, true},
+		{time.Millisecond, time.Second, true}, {time.Hour, maxFlushInterval, true},
+	} {
+		var history [flushHistoryLength + 1]time.Time
+		for index := range history {
+			history[index] = time.Now().Add(-test.idleDuration - time.Duration(flushHistoryLength-index)*test.interval)
+		}
+		store.pace.history.Store(&history)
+		if rate := store.getMergeRate(store.getLayout(), upperSection); rate == 0 || (rate >= minMergeBytesPerSecond) != test.expectsIdleRate {
+			t.Errorf("bytes_per_second=%v in case %+v", rate, test)
+		}
+	}
+}
+
 func TestInterruptedMergeDropsNoDeletion(t *testing.T) {
 	var isInterrupting atomic.Bool
 	var session *Session

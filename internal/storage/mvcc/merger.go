@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
 
 const (
@@ -161,7 +163,9 @@ func (s *Store) waitForMergeRead(pacer *bytePacer, lock *ingestionLock, byteCoun
 	}
 	layout := s.getLayout()
 	_, totalRate := s.listMergeRates(layout)
-	if wait := pacer.reserveBytes(byteCount, max(totalRate*s.getMergeShare(layout), minMergeBytesPerSecond)); wait > 0 {
+	// One piece per second bounds how long a merge overlooks a full disk or a higher rate.
+	bytesPerSecond := max(totalRate*s.getMergeShare(layout), s.getMinMergeRate(), tablefs.PieceBytes)
+	if wait := pacer.reserveBytes(byteCount, bytesPerSecond); wait > 0 {
 		select {
 		case <-time.After(wait):
 		case <-lock.flushArrived:
