@@ -27,8 +27,8 @@ const (
 type sweepState struct {
 	// hasDroppedRows is set by each ingestion that drops rows.
 	hasDroppedRows atomic.Bool
-	// dueTimestamps has the history horizon from which each such file waits. It is nil until the first plan,
-	// and then starts with all partly excised files. The merger's mutex guards it.
+	// dueTimestamps has the history horizon from which each such file waits. It is nil until the first round
+	// of merges, and then starts with all partly excised files. The merger's mutex guards it.
 	dueTimestamps map[string]hlc.Timestamp
 }
 
@@ -44,10 +44,6 @@ type sweepStep struct {
 
 func (s *sweepState) updateFiles(layout *tableLayout, horizon hlc.Timestamp) {
 	hasDroppedRows := s.hasDroppedRows.Swap(false)
-	if s.dueTimestamps == nil {
-		// Frequent restarts must not postpone these files.
-		hasDroppedRows, horizon = true, 0
-	}
 	updated := make(map[string]hlc.Timestamp, len(s.dueTimestamps))
 	for _, table := range layout.tables {
 		if dueAt, isKnown := s.dueTimestamps[table.fileName]; isKnown {
@@ -61,6 +57,12 @@ func (s *sweepState) updateFiles(layout *tableLayout, horizon hlc.Timestamp) {
 
 // selectSweepStep requires the merger's mutex. A nearly full disk merges the densest garbage instead. plan may be nil.
 func (s *Store) selectSweepStep(layout *tableLayout, plan *collectionPlan) (step sweepStep, err error) {
+	if sweep := &s.merger.sweep; sweep.dueTimestamps == nil {
+		// An earlier run may have dropped values from the files that it left partly excised, and frequent
+		// restarts must not postpone those. hasDroppedRows covers the files that this run excises.
+		sweep.hasDroppedRows.Store(true)
+		sweep.updateFiles(layout, 0)
+	}
 	if plan == nil || s.isSpaceUrgent.Load() {
 		return sweepStep{}, nil
 	}

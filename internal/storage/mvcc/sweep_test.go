@@ -124,3 +124,18 @@ func TestSweepTakesABusyUpperTierOnlyAfterItsDelay(t *testing.T) {
 		requireEqual(t, "has_step", step.table != nil, isOverdue)
 	}
 }
+
+func TestFirstPlanSweepsOnlyTheFilesThatWereExcisedBeforeTheStart(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store, session := openManualStore(t, fs, 16<<10, prepareSweep)
+	store.mergeWhileDue() // Open requests that.
+	flushRandomRows(t, session, rand.New(rand.NewPCG(1, 1)), 200)
+	_, err := store.newMergeStep(upperTier, lowerTier).mergeBounds(rowcodec.MakeBounds(rowcodec.KeyspaceVersion, kv.Span{Start: []byte{0x70}, End: []byte{0x90}}))
+	requireNoError(t, err)
+	restarted, _ := openManualStore(t, fs.CrashClone(vfs.CrashCloneCfg{}), 16<<10, prepareSweep)
+	for _, candidate := range []*Store{store, restarted} {
+		step, err := candidate.selectSweepStep(candidate.getLayout(), &collectionPlan{})
+		requireNoError(t, err)
+		requireEqual(t, "removes_file", step.removesFile, candidate == restarted)
+	}
+}
