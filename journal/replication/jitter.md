@@ -18,7 +18,7 @@ A temporary build logged every part of every lag sample, on 60 memory-backed nod
 | Of 9, running 5 ms of every 10 | 0.5 / 3.0 / 4.6 | 1.8 / 6.6 / 8.9 | 1.7 / 3.1 / 4.4 | 2.5 / 2.9 / 6.2 |
 
 A healthy coordinator's shards lag as much as those of the faulty node, so a lower threshold on the existing lag would move the work of every busy node. The wake-up of the control loop
-and the round trip do not depend on the role at all. They also stay high on a faulty node that has become idle.
+and the round trip do not depend on the role at all. They also stay high on a paused node that has become idle.
 
 ## Decision
 
@@ -77,7 +77,7 @@ The first cell includes the end of a late detection: slices of 5 ms are close to
 
 - **That the control loop shows a starved node.** Three real nodes had a core each, with 3, 3 and 20 busy processes, at 500 transfers/s. The starved node's control loop woke 4.0 ms late at the p90, against 1.7 and 2.8 on its
   peers, because the kernel favors light threads. Its shards waited 19.5 ms, against 2.1 and 2.4. It kept its leases for most of 40 s, at a p99 of 41 to 125 ms. The shards' lag beyond their standing delay now counts too, but only on a node that
-  leads or has given up its leases: a coordinator's load would move to a node whose reports it does not get.
+  leads or has given up its leases: a coordinator's load would move to a node whose reports it does not get. The node then lost its leases after 3 s, and the p99 fell to about 20 ms.
 - **That one period suits both inputs.** With 400 ms, slices of 5 ms took 3.5 s to detect. With 200 ms they did too, because a period then often has no long sample.
 - **That clients can treat such a node like a slow one.** The Go client closed its connection if any call was in progress 400 ms after the report, which aborts open transactions on a node that responds within milliseconds. It now
   does so only once a call has been outstanding for that long.
@@ -85,6 +85,8 @@ The first cell includes the end of a late detection: slices of 5 ms are close to
 ## Costs and limits
 
 - Detection takes 2 to 4 s, and a shorter fault moves nothing.
+- **A starved node can look healthy once it is idle,** because its shards are then light threads too. The node beside 20 busy processes got its leases back twice in 40 s, for about 3 s each, and only the doubling
+  of the degraded state's duration spaces those returns. A recovery at 50% of the limit instead of 75% changed nothing. Telling it apart needs a probe that uses CPU time. A node that keeps pausing stays degraded.
 - A node near the limit can give up and regain its leases several times a minute, if each recovery lasts longer than 15 s. Beside 1, 2 and 12 busy processes, the second node did so twice in 40 s.
 - A get whose local follower pauses is repeated with the leader's own confirmation, which takes up to three round trips instead of one. A relay is chosen by its response, not by its jitter. Neither was measured.
 - If both other replicas pause, a healthy node's best link varies as much as the better of them. It is then not preferred to that one, and each of its commits would wait for one of them anyway.

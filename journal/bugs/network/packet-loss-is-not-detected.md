@@ -15,8 +15,8 @@ retransmission arrive together, the last with a normal one.
 ## Fix
 
 The [jitter](../../replication/jitter.md) of a node includes the longest round trip of each period, and the age of an
-unanswered heartbeat. With the same loss from nftables, the node gave up its leases. The median was then 7 ms and the p99
-72 ms, on cores that also ran other tests.
+unanswered heartbeat. With the same loss from nftables, the node gave up its leases. The median was then 6 and 7 ms in two runs,
+and the p99 29 and 72 ms, on cores that also ran other tests.
 
 The router had the same mistake for [one slow link](degraded-links-are-not-detected.md).
 
