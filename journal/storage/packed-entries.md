@@ -74,7 +74,7 @@ an otherwise idle machine of 32 cores. Only the gate differs. The bytes include 
 | Not packed | 14.5, 15.7, 15.1 | 11.7, 12.5, 12.1 | 469, 462, 446 | 37, 16, 20 | 927, 36, 45 | 0.6, 0.2, 1.3 |
 | **Packed** | 13.7, 13.8, 13.6 | 11.6, 11.5, 11.8 | 451, 448, 462 | 20, 20, 20 | 43, 48, 51 | 1.0, 1.2, 0.8 |
 
-The disk gets 9% fewer bytes. About two thirds of that follows from the table above, and the rest was not traced: a shorter log also needs fewer
+The disk gets 9% fewer bytes. About half of that follows from the table above, and the rest was not traced: a shorter log also needs fewer
 pre-written segments and starts its flushes later, which a short run overstates. The CPU times overlap, and **a gain in the p99 is not shown.**
 
 ## Options
