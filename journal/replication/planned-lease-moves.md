@@ -48,12 +48,15 @@ Each row has the longest delay in R, without and with the change, on top of the 
 The queue alone gained nothing, because the routers had already parked during the wait for the acknowledgement. It needs the early `MsgTimeoutNow`.
 The same test counts 1,076 transfers that are delayed by over a round before, and 465 after.
 
-Real processes, with all leases of one node. Each cell is one run on a 32-core virtual machine that other work shared, with the data on tmpfs and R of 2.3 to 2.4 ms. The build after lacks the waiver and PGO.
+Real processes, with all leases of one node. Each value is one run on a 32-core virtual machine that other work shared, with the data on tmpfs and R of 2.3 to 2.4 ms. The build after has no PGO, and only in the last row the waiver.
 
 | Setting | Median delay before, R | After | 90th percentile before, R | After |
 |---|--:|--:|--:|--:|
 | 9 nodes, 25,000/s, 30 moves | 4.0 | 1.4 | 5.9 | 2.4 |
 | 60 nodes, 10,000/s, 25 moves | 5.2 | 1.7 | 6.9 | 4.9 |
+| 9 nodes, 25,000/s, 25 moves, alternating | 4.2, 2.5 | 0.6, 2.9 | 7.3, 13.2 | 7.7, 7.9 |
+
+The slowest transfer of a window without a move took 13 to 20 ms in these runs, and one pair shows no gain. **So the target is not confirmed on real processes,** and the final code did not run at 50,000/s on an idle machine.
 
 ## Why it is safe
 
@@ -63,7 +66,8 @@ A queued request, a postponed vote and the response to a repeated Prepare all eq
 The waiver replaces the proof that assumes running clocks with the one that takes a message. `TestAddsOnOneKeyKeepTheirOrderAfterTheSuccessorHasPassedAnUndecidedAdd` fails, by 11 ms, if the coordinator sends the waiver but ignores it.
 Its two flags need cluster version 2. The announcement is a redirect for a call that does not exist, which v0.1 ignores.
 
-`TestLeaseMoveSeedsKeepEveryGuarantee` starts faults during the elections. Before the waiver, 400 new seeds passed, with 24,698 transfers and 46,850 queued requests.
+`TestLeaseMoveSeedsKeepEveryGuarantee` starts faults during the elections. Before the waiver, 400 new seeds passed. With it, 600 others passed, with 39,034 lease transfers and 72,781 queued requests,
+and so did 300 new seeds of `TestSeedsKeepEveryGuarantee`, with 5,982 lease transfers.
 
 ## Costs
 
