@@ -65,7 +65,15 @@ and ratios of 2.7 and 1.17 against 1.37 and 1.04. The next commit removes it.
 
 ## What stands in the way
 
-**No valid run of 60 nodes with an injected fault exists.** All had a starved generator (see the last wrong guess), or a machine that lacked many of its cores.
+**Sixty nodes miss the target ratio of 1.3.** These are single runs of 2e6a1f9c at 50,000 transfers/s on a quiet machine, with faults for 8 s. No earlier version has a valid run to compare with:
+all had a starved generator (see the last wrong guess), or a machine that lacked many of its cores.
+
+| Fault | p99, ms | Syncs, ms | Ratio | Failed | Moved leases | The slowest 1%'s other time, ms |
+|---|--:|--:|--:|--:|--:|---|
+| 300 MiB/s | 310 | 84 | 3.7 | 0 | 0 | Leaders' loops 115, admission 52, coordinators' loops 47, client 34, pacing 29 |
+| Two stalls of 1.2 s | 1,291 | 928 | 1.39 | 0 | 12 | Routing 277, client 85 |
+
+In the stalls, the p99 is 1.08 times their duration, but one node counted as slow and lost its leases. Neither that nor the long batches of the leaders' loops under the limit was traced.
 
 One run of 110 s without an injected fault, with the first three changes, met a slow phase of the real disk. For 12 s its mean sync rose from 21 to 200 ms, with an empty queue, no lapsed lease and no move.
 But the commits fell to 41,000/s, and the longest standing delay of a loop rose to 100 ms and then above 300. They kept falling, to 5,000/s, after the syncs had recovered, and **336,645 transfers failed.** The host took 3.8 cores on average
