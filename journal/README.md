@@ -59,6 +59,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 
 - [Cold point reads in the present structure](storage/cold-point-reads.md)
 - [What reaches the disk, and what delays a sync](storage/disk-traffic.md)
+- [What 60 nodes write, and when](storage/disk-traffic-of-60-nodes.md)
 - [When a deleted value has left every table](storage/erasure-bound.md)
 - [Garbage collection](storage/garbage-collection.md)
 - [The key filter at 100 GB and after a restart](storage/key-filter.md)
