@@ -114,6 +114,7 @@ func (c *controlLoop) respondToLoadReportRequest(from kv.NodeID, request *wire.L
 		c.post(func() {
 			c.directoryCache.AddToReport(report)
 			c.taskLoop.Marker.AddToReport(&report.Versions)
+			c.verifier.AddToReport(&report.Versions)
 			placement.AddStatistics(report, c.node.GetRangeStatistics())
 			c.send(from, wire.Envelope{Body: report})
 		})

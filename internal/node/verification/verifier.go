@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -29,10 +30,11 @@ type Verifier struct {
 	// leadsSystemGroup selects the node that checks the routes in the background.
 	leadsSystemGroup func() bool
 
-	responder  responder
-	background background
-	calls      []call
-	timers     []timer
+	responder    responder
+	background   background
+	finalization finalization
+	calls        []call
+	timers       []timer
 	// hasRouteDifference is the result of this node's last route check.
 	hasRouteDifference atomic.Bool
 }
@@ -63,6 +65,7 @@ func NewVerifier(loop *control.Loop, cache *control.DirectoryCache, leadsSystemG
 	return &Verifier{
 		loop: loop, cache: cache, leadsSystemGroup: leadsSystemGroup,
 		responder: responder{loop: loop, cache: cache, waitForCopy: waitForCopy}, background: background{maxPause: cmp.Or(maxPause, math.MaxInt64)},
+		finalization: finalization{hasRunWithoutDisputes: !loop.Version.HasGate(clusterversion.DisputedRows)},
 	}
 }
 
@@ -89,6 +92,7 @@ func (v *Verifier) Tick() {
 		run()
 	}
 	if v.loop.IsReady() {
+		v.startFinalizationIfDue()
 		v.startRoundIfDue()
 		v.startRouteCheckIfDue()
 	}

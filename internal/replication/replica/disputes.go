@@ -20,6 +20,16 @@ func (h *Host) GetDisputes(group kv.GroupID) dispute.Set {
 	return dispute.Set{}
 }
 
+// ListDifferingGroups returns the groups whose verdict has a difference.
+func (h *Host) ListDifferingGroups() (groups []kv.GroupID) {
+	for _, r := range h.replicas {
+		if r.verification.HasDifference {
+			groups = append(groups, r.group)
+		}
+	}
+	return groups
+}
+
 // UpdateDisputes starts a flush if needsFlush is set and the disputes have changed.
 func (h *Host) UpdateDisputes(group kv.GroupID, update dispute.Update, needsFlush bool) (hasChanged bool) {
 	r := h.byGroup[group]

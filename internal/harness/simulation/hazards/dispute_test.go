@@ -226,8 +226,8 @@ func TestExpirySkipsOnlyAnUnresolvedRow(t *testing.T) {
 	s.awaitDeletion(bobSavings)
 }
 
-// An earlier release can neither decode a dispute nor end it.
-func TestUnresolvedRowIsRefusedOnlyAfterTheFinalization(t *testing.T) {
+// startScriptWithUndisputedRow has an unresolved row at cluster version 1. An earlier release can neither decode a dispute nor end it.
+func startScriptWithUndisputedRow(t *testing.T) (*script, hlc.Timestamp) {
 	s := startScriptWithNextRelease(t, simulation.Config{InitialVersion: clusterversion.Initial, Settings: directory.Settings{HistoryRetention: time.Hour}})
 	createdAt := s.commitBatch(makePut(bobSavings, "0"))
 	s.waitUntilConverged()
@@ -235,9 +235,29 @@ func TestUnresolvedRowIsRefusedOnlyAfterTheFinalization(t *testing.T) {
 	replaceSavingsValue(leader, createdAt)
 	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
 	s.requireSuccess(leader.ScanMetadata([]byte("disputes/"), func(key, _ []byte) error { return fmt.Errorf("the store has key=%q", key) }))
+	return s, createdAt
+}
 
+func TestUnresolvedRowIsRefusedOnlyAfterTheFinalization(t *testing.T) {
+	s, _ := startScriptWithUndisputedRow(t)
 	s.finalizeUpgrade()
-	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
+	s.submitGet(bobSavings).requireDispute(bobSavings)
+	s.requireVerification(savingsSpan, verification.KeepRows, 1, 0)
+}
+
+func TestFinalizationLastsUntilTheUnresolvedRowsAreRefused(t *testing.T) {
+	s, createdAt := startScriptWithUndisputedRow(t)
+	held := s.holdMessages(verificationMessages)
+	s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
+	s.runFor(detectionPeriod)
+	s.requireUpgradeState(stateFinalizing, s.cluster.GetNextVersion())
+
+	s.restartMembersOfBob()
+	s.runFor(detectionPeriod)
+	replaceSavingsValue(s.awaitLeaseholder(bob).Host, createdAt) // The replay of the log has overwritten the injected value.
+	s.requireUpgradeState(stateFinalizing, s.cluster.GetNextVersion())
+	held.releaseMessages()
+	s.finalizeUpgrade()
 	s.submitGet(bobSavings).requireDispute(bobSavings)
 	s.requireVerification(savingsSpan, verification.KeepRows, 1, 0)
 }
