@@ -131,7 +131,10 @@ func (a *archiver) archiveFeed(ctx context.Context) error {
 	}
 	var feedErr error
 	producers.Go(func() {
-		feedErr = a.readFeed(reading, start.RecoveryPoint)
+		feedErr = a.checkSingleHistory(reading, start)
+		if feedErr == nil {
+			feedErr = a.readFeed(reading, start.RecoveryPoint)
+		}
 		stopReading()
 	})
 	// The last segments need a reading too.

@@ -18,6 +18,15 @@ const (
 	endCheckInterval = 3 * time.Second
 )
 
+// checkSingleHistory fails if the backup has passed an abandonment, as it can while a leaseholder runs v0.1.1.
+// The feed refuses only a position from before the abandonment.
+func (a *archiver) checkSingleHistory(ctx context.Context, m *manifest) error {
+	if err := a.cluster.CheckNoAbandonment(ctx, m.Snapshots[0].Timestamp); err != nil {
+		return fmt.Errorf("%w; a restore or a standby that passes an abandonment may combine lost commits with later ones", err)
+	}
+	return nil
+}
+
 // recordEnd tells the standbys why the backup cannot grow.
 func (a *archiver) recordEnd(ctx context.Context, cause error) error {
 	_, err := a.store.OpenSubstore(a.writer.getManifest().getLastRun().getName()).PutObject(ctx, endName, []byte(cause.Error()), objectstore.Absent)

@@ -40,7 +40,12 @@ type testCluster struct {
 
 func startCluster(t *testing.T, changeRetention time.Duration) *testCluster {
 	t.Helper()
-	nodes, pool := servertest.StartCluster(t, servertest.Options{ChangeRetention: changeRetention, ToleratesStalls: true}), &adminclient.Pool{}
+	return connectToCluster(t, servertest.StartCluster(t, servertest.Options{ChangeRetention: changeRetention, ToleratesStalls: true}))
+}
+
+func connectToCluster(t *testing.T, nodes *servertest.Cluster) *testCluster {
+	t.Helper()
+	pool := &adminclient.Pool{}
 	t.Cleanup(pool.Close)
 	cluster, err := bulk.Connect(t.Context(), bulk.Config{Client: client.Config{Endpoints: nodes.Endpoints, RequestTimeout: hangTimeout}, Pool: pool, Parallelism: 2})
 	testcheck.RequireNoError(t, err)

@@ -1,0 +1,57 @@
+package continuous
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+)
+
+func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
+	nodes := servertest.StartCluster(t, servertest.Options{ChangeRetention: time.Hour})
+	source, store := connectToCluster(t, nodes), objectstore.Directory(t.TempDir())
+	archive := source.startArchive(store, ArchiveOptions{})
+	archive.waitUntilRestorable(source.commitRandomChanges(1))
+	testcheck.RequireNoError(t, archive.stop())
+
+	request := &parakvv1.AbandonNodeRequest{NodeId: source.Pool.GetStatuses(t.Context(), nodes.Endpoints[2:])[0].GetNodeId()}
+	testcheck.RequireNoError(t, nodes.StopNode(2))
+	for _, endpoint := range nodes.Endpoints[:2] {
+		connection, err := source.Pool.GetConnection(endpoint)
+		testcheck.RequireNoError(t, err)
+		waitUntil(t, "the node has abandoned its peer", func() bool {
+			_, err := parakvv1.NewAdminClient(connection).AbandonNode(t.Context(), request)
+			return err == nil
+		})
+	}
+	// The recovery point passes the abandonment, as with leaseholders of v0.1.1.
+	var position client.Timestamp
+	waitUntil(t, "the feed has served a later position", func() bool {
+		position = source.readTimestamp()
+		for _, err := range source.DB.ReadChanges(t.Context(), client.ChangeOptions{After: position, Until: position + 1}) {
+			if err != nil {
+				return false
+			}
+		}
+		return true
+	})
+	m, version, err := readManifest(t.Context(), store)
+	testcheck.RequireNoError(t, err)
+	m.RecoveryPoint = position
+	_, err = writeManifest(t.Context(), store, m, version)
+	testcheck.RequireNoError(t, err)
+
+	archive = source.startArchive(store, ArchiveOptions{})
+	waitUntil(t, "the backup has ended or continued", func() bool {
+		return archive.summary.Load().RecoveryPoint > position || openSource(t, store).checkNotEnded(t.Context()) != nil
+	})
+	testcheck.CheckErrorText(t, openSource(t, store).checkNotEnded(t.Context()), "precedes abandoned_at=")
+	if err := archive.stop(); !errors.Is(err, client.ErrHistoryExpired) {
+		t.Errorf("error=%v, expected ErrHistoryExpired", err)
+	}
+}
