@@ -124,7 +124,7 @@ func (n *Node) recordOpening(current, next *directory.Directory, request *parakv
 	}
 	next.SetRestoredAgeTime(hlc.Timestamp(request.AgeTimestamp))
 	if failure := next.CheckRestoredAges(next.ExpiryRules, next.Maintenance.HistoryStart, hlc.Step{}); failure != nil && !request.Abandoned {
-		return failure
+		return parakvv1.NewError(failure.Reason, "%s, or first run 'parakv expiry remove' on the closed cluster", failure.Message)
 	}
 	return convertSupersession(errors.Join(next.RecordCommand(directory.SettingsSubject, 0), next.RecordExpiryCommand(current, 0, n.clock.Now())))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/listener"
 	"github.com/lemonfield-pay/parakv/internal/server/runtimeconfig"
@@ -88,6 +89,8 @@ type Config struct {
 	ToleratedStall time.Duration
 	// MinBlockingLimit is as in node.Config.
 	MinBlockingLimit time.Duration
+	// InitialVersion is as in membership.Config.
+	InitialVersion clusterversion.Version
 	// SharedMemory and HostStorage are as in raftlog.Options.
 	SharedMemory raftlog.SharedMemory
 	HostStorage  raftlog.HostStorage

@@ -143,13 +143,14 @@ func (s *Server) openMember(store *mvcc.Store) (*membership.Member, error) {
 		s.config.Logger.Warn("ignored the peer cache", "error", err)
 	}
 	return membership.Open(membership.Config{
-		Address:       s.address,
-		Zone:          s.config.Zone,
-		JoinAddresses: s.config.JoinAddresses,
-		Credentials:   s.credentials,
-		Former:        former,
-		Record:        record,
-		Logger:        s.config.Logger,
+		Address:        s.address,
+		Zone:           s.config.Zone,
+		JoinAddresses:  s.config.JoinAddresses,
+		Credentials:    s.credentials,
+		Former:         former,
+		InitialVersion: s.config.InitialVersion,
+		Record:         record,
+		Logger:         s.config.Logger,
 		SaveRecord: func(record []byte) error {
 			return catchStorageError(func() error {
 				session := store.NewSession()

@@ -127,6 +127,7 @@ The [design decisions](../README.md) have their own index.
 - [A wrong copy became a leaseholder](replication/wrong-copy-becomes-a-leaseholder.md)
 - [Key lists could delete the last copy of a row](replication/key-lists-delete-the-last-copy-of-a-row.md)
 - [A row on which the replicas were known to differ was served](replication/unresolved-row-is-served.md)
+- [An unresolved row was still served after the finalization](replication/unresolved-row-is-served-after-the-finalization.md)
 - [A catch-up deletes the last copy of a row](replication/key-list-deletes-the-last-copy.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)
 - [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)
@@ -398,6 +399,8 @@ The [design decisions](../README.md) have their own index.
 - [A backup could combine the rows from before and after an abandonment](backup/snapshot-spans-an-abandonment.md)
 - [An abandonment beside a node of v0.1.1 ended no feed](backup/abandonment-beside-v0.1.1-ends-no-feed.md)
 - [A rollback to v0.1.1 expired restored rows early](backup/rollback-expires-restored-rows.md)
+- [A promotion that the cluster version refused still ended the standby](backup/refused-promotion-ends-the-standby.md)
+- [The upgrade did not end a running backup that had passed an abandonment](backup/running-backup-passes-a-dated-abandonment.md)
 - [A second restore counted the delay of the first as age](backup/second-restore-counts-the-first-delay.md)
 - [A full location could not be pruned](backup/full-location-cannot-be-pruned.md)
 - [A restore expired the idempotency keys that its runbook relied on](backup/restore-counts-its-delay-as-age.md)

@@ -116,6 +116,25 @@ func CheckRulesAreRestorable(state *parakvv1.GetRestoreResponse, ruleCount int) 
 		"upgrade every node and run 'parakv upgrade finalize' on this cluster, or pass --skip-settings", ruleCount, clusterversion.HistoryTimes)
 }
 
+// CheckOwnRules is CheckRulesAreRestorable for an opening that keeps the rules of the cluster.
+func (c *Cluster) CheckOwnRules(ctx context.Context) error {
+	state, err := c.GetRestoreState(ctx)
+	if err != nil || clusterversion.Version(state.ActiveClusterVersion).HasGate(clusterversion.HistoryTimes) {
+		return err
+	}
+	var rules []*parakvv1.ExpiryRule
+	err = c.callAnyConnection(ctx, configurationEditTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		listed, err := parakvv1.NewExpiryClient(connection).ListExpiryRules(ctx, &parakvv1.ListExpiryRulesRequest{})
+		rules = listed.GetRules()
+		return err
+	})
+	if err != nil || len(rules) == 0 {
+		return err
+	}
+	return fmt.Errorf("the cluster's own expiry rule with prefix=%q needs cluster version %d, because v0.1.1 would delete the restored rows early; "+
+		"upgrade every node and run 'parakv upgrade finalize', or run 'parakv expiry remove', and repeat the command", rules[0].Prefix, clusterversion.HistoryTimes)
+}
+
 // editOneRule removes one difference from expected. If there is none, it sends an edit
 // without effect, which supersedes the delayed edits of other processes.
 func editOneRule(ctx context.Context, connection *grpc.ClientConn, version uint64, expected []*parakvv1.ExpiryRule) (isEqual bool, err error) {

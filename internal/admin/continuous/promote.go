@@ -83,12 +83,35 @@ func (r *replay) setFinalLimit(ctx context.Context, options PromoteOptions) erro
 	if err != nil || !r.row.exists() {
 		return err
 	}
+	if err := r.checkOpening(ctx, r.row.SkipsSettings || options.SkipsSettings); err != nil {
+		return err
+	}
 	if r.row.SkipsSettings && !options.SkipsSettings {
 		r.cluster.ReportWarning(errors.New("the cluster keeps its own settings and expiry rules, because an earlier command had --skip-settings"))
 	}
 	return r.row.editProgress(ctx, func(p *progress) {
 		p.Limit, p.LimitKind, p.SkipsSettings = limit, kindPromotion, p.SkipsSettings || options.SkipsSettings
 	})
+}
+
+// checkOpening fails if the cluster version would refuse the expiry rules of the opening. It precedes
+// the storing of a limit, which would outlive that refusal, so a follower would later open the cluster there.
+func (r *replay) checkOpening(ctx context.Context, skipsSettings bool) error {
+	if skipsSettings {
+		return r.cluster.CheckOwnRules(ctx)
+	}
+	ruleCount := len(r.row.Configuration.ExpiryRules)
+	if r.source != nil {
+		ruleCount = max(ruleCount, len(r.source.manifest.Configuration.ExpiryRules))
+	}
+	if ruleCount == 0 {
+		return nil
+	}
+	state, err := r.cluster.GetRestoreState(ctx)
+	if err != nil {
+		return err
+	}
+	return bulk.CheckRulesAreRestorable(state, ruleCount)
 }
 
 func (r *replay) selectFinalLimit(ctx context.Context, options PromoteOptions) (limit client.Timestamp, err error) {

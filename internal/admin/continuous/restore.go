@@ -85,6 +85,11 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster, options Res
 		if !r.row.exists() {
 			return requested.checkFinishedReplay(ctx, r, options)
 		}
+		if !options.Follows {
+			if err := r.checkOpening(ctx, options.SkipsSettings); err != nil {
+				return err
+			}
+		}
 		return s.adoptOptions(ctx, r.row, options)
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -21,7 +22,7 @@ const reserveTimeout = 20 * time.Second
 
 // Initialize creates a cluster from the waiting nodes. Its errors are gRPC statuses.
 func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeRequest) (*parakvv1.InitializeResponse, error) {
-	layout, err := convertLayout(request)
+	layout, err := convertLayout(request, cmp.Or(m.config.InitialVersion, clusterversion.GetSupported().Max))
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (m *Member) Initialize(ctx context.Context, request *parakvv1.InitializeReq
 	}, nil
 }
 
-func convertLayout(request *parakvv1.InitializeRequest) (directory.Layout, error) {
+func convertLayout(request *parakvv1.InitializeRequest, version clusterversion.Version) (directory.Layout, error) {
 	var err error
 	convertDuration := func(name string, microseconds uint64) time.Duration {
 		if microseconds > settings.MaxMicroseconds {
@@ -73,7 +74,7 @@ func convertLayout(request *parakvv1.InitializeRequest) (directory.Layout, error
 		return time.Duration(microseconds) * time.Microsecond
 	}
 	layout := directory.Layout{
-		ActiveVersion: clusterversion.GetSupported().Max,
+		ActiveVersion: version,
 		RangeCount:    int(request.RangeCount),
 		SplitKeys:     request.SplitKeys,
 		GroupCount:    int(request.GroupCount),

@@ -36,6 +36,8 @@ type Config struct {
 	// Former describes the cluster of an earlier store in the same data
 	// directory. A new store joins only that cluster and never founds another.
 	Former Cluster
+	// InitialVersion lets a test found a cluster whose upgrade is not finalized. Zero is the binary's highest version.
+	InitialVersion clusterversion.Version
 	// Record is the last argument of SaveRecord, or nil for a new store.
 	Record []byte
 	// SaveRecord returns once record is durable.
