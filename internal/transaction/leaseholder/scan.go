@@ -78,6 +78,8 @@ func (l *Leaseholder) evaluateScan(r *request, scan *wire.Scan) {
 	pieceKeyCount := l.makePiece().RemainingKeyCount
 	switch elapsed := l.Context.Now - r.arrivedAt; {
 	case result.Truncated || isFinished || elapsed < time.Duration(scan.SkipMicroseconds)*time.Microsecond:
+	case isRenewable(scan) && !l.isLongScan(r):
+		// Waits have used up SkipMicroseconds. After an early end, the caller would repeat the scan at a timestamp that cannot be renewed.
 	case 2*(len(result.Rows)-initialRowCount) < pieceKeyCount:
 		result.ResumeKey = piece.LastKey
 	default:

@@ -39,6 +39,12 @@ func (g *testGroup) requireRenewedRows(call wire.CallID, expectedKeys ...string)
 	return result
 }
 
+func (g *testGroup) runForegroundTasks() {
+	for g.loop.Bulk.CountTasks(bulkshare.Foreground) > 0 {
+		g.runBulkTasks()
+	}
+}
+
 func TestDelayedFreshScanPassesNoNewerRows(t *testing.T) {
 	g := startGroup(t)
 	g.commitEntries(0, 10)
@@ -82,9 +88,7 @@ func TestScanThatPassesAFewHundredLocksStaysInTheForeground(t *testing.T) {
 	g.requirePending(call)
 	g.loop.Bulk.ObserveBacklog(g.loop.Now)
 	g.loop.Bulk.Charge(bulkshare.Background, g.loop.Now, time.Second)
-	for g.loop.Bulk.CountTasks(bulkshare.Foreground) > 0 {
-		g.runBulkTasks()
-	}
+	g.runForegroundTasks()
 	requireEqual(t, "row_count", len(requireResponse[*wire.ScanResult](g, call).Rows), 2)
 }
 
@@ -114,4 +118,25 @@ func TestSlowScanOfDenseRowsReturnsThoseThatItHas(t *testing.T) {
 	if !result.Truncated || len(result.Rows) == 0 || len(result.Rows) > rowCount/2 {
 		t.Fatalf("truncated=%t with row_count=%d, expected the rows of the first pieces", result.Truncated, len(result.Rows))
 	}
+}
+
+// A ResumeKey would make the coordinator repeat the page at a timestamp that cannot be renewed.
+func TestSmallFreshScanFillsItsPageAfterALongLockWait(t *testing.T) {
+	g := startGroup(t)
+	g.commitEntries(0, 10)
+	g.commitEntries(1000, 1)
+	firstWriter, secondWriter := g.makePrepare(makePut(makeEntryKey(10), "1")), g.makePrepare(makePut(makeEntryKey(11), "1"))
+	firstTimestamp := g.replicatePrepare(firstWriter)
+	scan := makeLatestEntriesScan(g.loop.Clock.Now())
+	scan.SkipMicroseconds = 500_000
+	call := g.sendRequest(scan)
+	secondTimestamp := g.replicatePrepare(secondWriter)
+	g.reportCommit(firstWriter, firstTimestamp)
+	g.requirePending(call)
+	g.loop.Now += 600 * time.Millisecond
+	g.commitEntries(12, 300)
+	g.reportCommit(secondWriter, secondTimestamp)
+	g.runForegroundTasks()
+	requireEqual(t, "resume_key", string(requireResponse[*wire.ScanResult](g, call).ResumeKey), "")
+	g.requireRenewedRows(call, makeEntryKey(1000), makeEntryKey(11))
 }
