@@ -39,8 +39,6 @@ const (
 type Scheduler struct {
 	commitMeter
 	queues [classCount][]func()
-	// continuations precede the queue of Foreground.
-	continuations []func()
 	// dueAt is the end of each class's pause.
 	dueAt [classCount]time.Duration
 	// jobCounts has the number of running jobs of each class.
@@ -50,19 +48,6 @@ type Scheduler struct {
 // AddTask queues task for a later RunTasks.
 func (s *Scheduler) AddTask(class Class, task func()) {
 	s.queues[class] = append(s.queues[class], task)
-}
-
-// AddContinuation queues a Foreground task ahead of those of AddTask. Its request must have a bounded number of them, or the others starve.
-func (s *Scheduler) AddContinuation(task func()) { s.continuations = append(s.continuations, task) }
-
-func (s *Scheduler) popTask(class Class) (task func()) {
-	queue := &s.queues[class]
-	if class == Foreground && len(s.continuations) > 0 {
-		queue = &s.continuations
-	}
-	task, (*queue)[0] = (*queue)[0], nil
-	*queue = (*queue)[1:]
-	return task
 }
 
 // StartJob counts work that a task of class has started off the loop. With MaxJobCount jobs, the class runs no task, so further requests wait in its queue.
@@ -75,16 +60,11 @@ func (s *Scheduler) FinishJob(class Class, done func()) {
 }
 
 func (s *Scheduler) hasRunnableTask(class Class) bool {
-	return s.CountTasks(class) > 0 && s.jobCounts[class] < MaxJobCount
+	return len(s.queues[class]) > 0 && s.jobCounts[class] < MaxJobCount
 }
 
 // CountTasks returns the length of the queue of class.
-func (s *Scheduler) CountTasks(class Class) int {
-	if class == Foreground {
-		return len(s.continuations) + len(s.queues[class])
-	}
-	return len(s.queues[class])
-}
+func (s *Scheduler) CountTasks(class Class) int { return len(s.queues[class]) }
 
 // GetDueTime returns when class may work again.
 func (s *Scheduler) GetDueTime(class Class) time.Duration { return s.dueAt[class] }
@@ -122,7 +102,8 @@ func (s *Scheduler) RunTasks(batchStart time.Duration, readClock func() time.Dur
 	for class := range classCount {
 		turnEnd := now + turnTime
 		for taskCount := 0; taskCount < maxTurnTaskCount && s.hasRunnableTask(class) && now < turnEnd && s.dueAt[class] <= now; taskCount++ {
-			startedAt, task := now, s.popTask(class)
+			startedAt, task := now, s.queues[class][0]
+			s.queues[class][0], s.queues[class] = nil, s.queues[class][1:]
 			task()
 			now = max(readClock(), batchStart)
 			s.Charge(class, batchStart, min(max(now-startedAt, minTaskCost), maxTaskCost))

@@ -59,19 +59,13 @@ func (l *Leaseholder) pauseRequest(r *request, progress *pieceProgress) {
 		class = bulkshare.Background
 	}
 	evaluatePiece := l.state.BindPreload(func() { l.evaluate(r) })
-	task := func() {
+	l.Context.Bulk.AddTask(class, func() {
 		if !r.hasResponse {
 			evaluatePiece()
 			l.locks.RetryWoken()
 			l.replica.ScheduleFlush()
 		}
-	}
-	if scan, isScan := r.body.(*wire.Scan); isScan && class == bulkshare.Foreground && isRenewable(scan) {
-		// Behind a backlog, its timestamp would age with each piece, and it would have more keys to pass.
-		l.Context.Bulk.AddContinuation(task)
-	} else {
-		l.Context.Bulk.AddTask(class, task)
-	}
+	})
 }
 
 // isLongScan counts keys and not pieces, because a few locks end a piece.

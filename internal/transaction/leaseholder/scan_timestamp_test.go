@@ -140,16 +140,3 @@ func TestSmallFreshScanFillsItsPageAfterALongLockWait(t *testing.T) {
 	requireEqual(t, "resume_key", string(requireResponse[*wire.ScanResult](g, call).ResumeKey), "")
 	g.requireRenewedRows(call, makeEntryKey(1000), makeEntryKey(11))
 }
-
-func TestStartedSmallFreshScanEndsBeforeTheBacklog(t *testing.T) {
-	g := startGroup(t)
-	g.commitEntries(0, 10)
-	scan := makeLatestEntriesScan(g.loop.Clock.Now())
-	g.commitEntries(10, 600)
-	call := g.sendRequest(scan)
-	g.requirePending(call)
-	resultCount := 0
-	g.loop.Bulk.AddTask(bulkshare.Foreground, func() { resultCount = len(g.listResults(call)) })
-	g.runForegroundTasks()
-	requireEqual(t, "result_count at the turn of a later request", resultCount, 1)
-}
