@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/bulkshare"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -120,9 +121,8 @@ func TestSlowScanOfDenseRowsReturnsThoseThatItHas(t *testing.T) {
 	}
 }
 
-// A ResumeKey would make the coordinator repeat the page at a timestamp that cannot be renewed.
-func TestSmallFreshScanFillsItsPageAfterALongLockWait(t *testing.T) {
-	g := startGroup(t)
+// runScanWithLongLockWait ends the wait of a scan after 600 ms and 300 new entries. Its visible rows are entries 1000 and 11.
+func (g *testGroup) runScanWithLongLockWait() wire.CallID {
 	g.commitEntries(0, 10)
 	g.commitEntries(1000, 1)
 	firstWriter, secondWriter := g.makePrepare(makePut(makeEntryKey(10), "1")), g.makePrepare(makePut(makeEntryKey(11), "1"))
@@ -136,7 +136,24 @@ func TestSmallFreshScanFillsItsPageAfterALongLockWait(t *testing.T) {
 	g.loop.Now += 600 * time.Millisecond
 	g.commitEntries(12, 300)
 	g.reportCommit(secondWriter, secondTimestamp)
+	return call
+}
+
+// A ResumeKey would make the coordinator repeat the page at a timestamp that cannot be renewed.
+func TestSmallFreshScanFillsItsPageAfterALongLockWait(t *testing.T) {
+	g := startGroup(t)
+	call := g.runScanWithLongLockWait()
 	g.runForegroundTasks()
 	requireEqual(t, "resume_key", string(requireResponse[*wire.ScanResult](g, call).ResumeKey), "")
 	g.requireRenewedRows(call, makeEntryKey(1000), makeEntryKey(11))
+}
+
+func TestLockWaitAddsNoPieceToASmallFreshScan(t *testing.T) {
+	g := startGroup(t)
+	g.runScanWithLongLockWait()
+	var violation error
+	if taskCount := g.loop.Bulk.CountTasks(bulkshare.Foreground); taskCount > 0 {
+		violation = fmt.Errorf("task_count=%d, expected 0: a scan of 2 rows needs a further piece for the keys that were written during its wait", taskCount)
+	}
+	testcheck.ExpectFailure(t, "Small scans of busy accounts recover slowly on saturated cores", violation)
 }
