@@ -33,6 +33,7 @@ limit_writes() { echo "$device $1" >"$cgroup/blkio.throttle.write_bps_device"; }
 sleep_until() { sleep "$(jq --null-input "[$1 - now, 0] | max")"; }
 sleep_milliseconds() { sleep "${1}e-3"; }
 # remove_cluster also ends a benchmark that still runs. The cgroup has only the processes of this script.
+# shellcheck disable=SC2317 # The trap calls it.
 remove_cluster() {
   limit_writes 0
   until rmdir "$cgroup" 2>/dev/null; do
