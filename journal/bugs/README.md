@@ -128,6 +128,7 @@ The [design decisions](../README.md) have their own index.
 - [Key lists could delete the last copy of a row](replication/key-lists-delete-the-last-copy-of-a-row.md)
 - [A row on which the replicas were known to differ was served](replication/unresolved-row-is-served.md)
 - [An unresolved row was still served after the finalization](replication/unresolved-row-is-served-after-the-finalization.md)
+- [A waiting copy brought back disputes that the operator had decided](replication/copy-brings-back-decided-disputes.md)
 - [A catch-up deletes the last copy of a row](replication/key-list-deletes-the-last-copy.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)
 - [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)

@@ -140,9 +140,11 @@ func (s *copyStep) exchangeDisputes(done func()) {
 		return
 	}
 	s.callReplicas(func(int) request { return request{disputes: &disputeRequest{listedKeys: &rowcodec.AllRows}} }, func() {
-		added := slices.Concat(s.responses[copyIndex].disputes.ListDisputes(), s.responses[referenceIndex].disputes.ListDisputes())
-		s.callReplicas(func(int) request {
-			return request{disputes: &disputeRequest{update: dispute.Update{Added: added}, needsFlush: true}}
+		// A replica does not get the disputes that it has listed, because a pass may end them meanwhile.
+		own, reference := s.responses[copyIndex].disputes, s.responses[referenceIndex].disputes
+		added := [][]dispute.Dispute{copyIndex: own.ListMissing(reference), referenceIndex: reference.ListMissing(own)}
+		s.callReplicas(func(index int) request {
+			return request{disputes: &disputeRequest{update: dispute.Update{Added: added[index]}, needsFlush: true}}
 		}, done)
 	})
 }

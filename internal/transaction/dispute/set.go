@@ -216,6 +216,13 @@ func (s Set) findOverlapping(keys rowcodec.Bounds) []Dispute {
 // SelectOverlapping returns the disputes that overlap keys.
 func (s Set) SelectOverlapping(keys rowcodec.Bounds) Set { return Set{s.findOverlapping(keys)} }
 
+// ListMissing returns the disputes of other that s does not have in the same form.
+func (s Set) ListMissing(other Set) []Dispute {
+	return slices.DeleteFunc(slices.Clone(other.disputes), func(d Dispute) bool {
+		return slices.ContainsFunc(s.findOverlapping(d.Keys), d.isEqual)
+	})
+}
+
 // FindKey returns the first key in span whose version at timestamp may be wrong.
 func (s Set) FindKey(span kv.Span, timestamp hlc.Timestamp) (key []byte, found bool) {
 	if s.IsEmpty() || span.IsEmpty() {
