@@ -70,6 +70,13 @@ func (d *Directory) DateAbandonments(now hlc.Timestamp) *Directory {
 	return next
 }
 
+// ResetAbandonmentDating makes the records of v0.1.1 undated again. d is a successor that is not published yet.
+func (d *Directory) ResetAbandonmentDating() {
+	if d.getCommandVersion(abandonmentDatingSubject) != 0 {
+		d.putValue(abandonmentDatingSubject, 0)
+	}
+}
+
 // HasAbandonmentTime reports whether GetAbandonmentTime covers an abandonment of node.
 func (d *Directory) HasAbandonmentTime(node kv.NodeID) bool {
 	return slices.ContainsFunc(d.Abandonments, func(a Abandonment) bool { return !d.isUndated(a) && slices.Contains(a.Nodes, node) })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
@@ -78,7 +79,26 @@ func (p *Placer) recordAbandonments(term uint64) bool {
 }
 
 // dateAbandonments stores a time for the records of v0.1.1. It runs on every node, because the system group's leaseholder may run that release.
+//
+// Once no node can run it, the time follows the moment at which each responding node has stopped its feeds, so no feed has passed it.
 func (p *Placer) dateAbandonments() {
+	switch d := p.loop.Directory; {
+	case !d.HasUndatedAbandonment():
+	case !d.ActiveVersion.HasGate(clusterversion.HistoryTimes):
+		p.proposeAbandonmentTime()
+	case d.Groups[kv.SystemGroupID].FindReplica(p.loop.NodeID) != 0:
+		p.startLoadReport((*directory.Node).HasAddress, func(s *placement.LoadReport) {
+			if !slices.ContainsFunc(d.Nodes, func(node directory.Node) bool {
+				report := s.GetNodeReport(node.ID)
+				return report != nil && report.DirectoryVersion < d.Version
+			}) {
+				p.proposeAbandonmentTime()
+			}
+		})
+	}
+}
+
+func (p *Placer) proposeAbandonmentTime() {
 	if next := p.loop.Directory.DateAbandonments(p.loop.Clock.Peek()); next != nil && p.loop.IsReady() {
 		p.loop.Logger.Warn("an earlier release recorded an abandonment without its time, so all earlier feed positions and snapshots end", "directory_version", next.Version)
 		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) {})

@@ -11,11 +11,13 @@ passes that time before any of them checks it. The first fix was tested with a s
 **Fix.** At its start, the backup command compares its oldest snapshot with the time of the abandonment, and ends the backup if that snapshot is earlier.
 A follower then reports the end. The documented upgrade restarts this command last.
 
-Not built: a second dating at the finalization would also end running consumers. Every leaseholder would have to stall first, which needs a further stored
-value, and the backups that the operator had just replaced would end again.
+That leaves a consumer that keeps up, and a backup that has pruned its earlier snapshots. So the finalization also makes such records undated again, which stops the feeds.
+The new time is taken only after every responding node has that directory, so no feed has passed it. It uses the same stored values.
 
-**Test.** `TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart` fails without the check. On processes, the new command exits with 1 and the advice to replace the backup.
+**Tests.** `TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart` and `TestFinalizationEndsTheRunningFeedsAfterAnAbandonmentThatAnEarlierReleaseRecorded` each fail without
+their part. On processes, the new command exits with 1 and the advice to replace the backup. A `parakv changes` that ran through the abandonment and the upgrade ends at the finalization.
 
-**Limits.** The segments that the location already has still restore the total of 270, because v0.1.1 stored no time at which to stop.
-Nothing ends a consumer that keeps up during the upgrade, or a backup whose earlier command has pruned every snapshot from before the upgrade.
-The [guide](../../../docs/guide/upgrades.md#rolling-upgrade) names the log line that tells the operator to replace them.
+**Cost.** In such a cluster, the finalization also ends the feeds, backups, standbys and snapshots that began after the upgrade.
+
+**Limits.** Until the finalization, a consumer that keeps up continues as on v0.1.1. The segments that the location already has still restore the total of 270,
+because v0.1.1 stored no time at which to stop.
