@@ -7,4 +7,5 @@ could keep rows that the operator believed deleted. It could not serve them, bec
 
 **Fix.** The node syncs the data directory after the deletion.
 
-**Test.** None, because the server's file operations have no simulated disk. `strace` of a real decommission shows the `fsync` after the last `unlinkat`.
+**Test.** `TestDecommissionSyncsTheDataDirectoryAgainForItsDeletion` fails without the sync. It cannot check the order, because the server has no simulated disk.
+`strace` of a real decommission shows the `fsync` after the last `unlinkat`.
