@@ -81,12 +81,16 @@ func (b *bucket) runHedge(ctx context.Context, transferBytes int, runAttempts fu
 	}
 }
 
-// repeatRequest repeats send after transient errors, until retryTimeout has passed since the first attempt. The
-// library's retries are off: they count attempts instead of time, and do not cover the body of a response.
+// repeatRequest repeats send after transient errors, until retryTimeout has passed since the first attempt or its
+// error status. The library's retries are off: they count attempts instead of time, and do not cover the body of a response.
 func (b *bucket) repeatRequest(ctx context.Context, operation string, send func() error) error {
 	startedAt := time.Now()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := send()
+		// The duration of a slow upload is no time in which the store has failed.
+		if delay == minRetryDelay && getStatusCode(err) >= http.StatusBadRequest {
+			startedAt = time.Now()
+		}
 		mayBeRotated := b.credentialsFile != nil && getErrorCode(err) == "ExpiredToken"
 		switch {
 		case err == nil:
