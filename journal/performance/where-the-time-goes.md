@@ -160,6 +160,102 @@ Means of the cold runs of 6e7ae247. Other is interrupts and all other processes,
 - **The typical transfer waits at many steps,** none of which has over a quarter of its time. Transit and syncs, which no design avoids, are 5.2 ms under this load, twice their idle sum.
   Pacing adds 3.3 ms, and the loops and the client 6.8. Less pacing [did not help](#what-did-not-help-and-wrong-guesses), because more packets cost the same time in the tunnel.
 
+## Third table: commit a7efe460
+
+These are 60 other machines, unselected. They lost 0.5 to 0.9 cores each, and several lost about 2 in every run, so **this table does not compare with the second.**
+Each run measures 35 s after 5 s of warm-up, and each generator uses only its local node. After the first pair of runs, whose p99 one starved generator set, the generators ran on the followers that had lost the least.
+
+**On new clusters, the p99 fell to between 33 and 52% of that of 17f167f2 (v0.1.1). The cold job missed the earlier 64 to 245 ms in every run, and one run had failures. Leases flap.**
+
+| The limit, from the middle of 30 idle pairs and 60 disks | Median, ms | p99, ms |
+|---|--:|--:|
+| Round trip; sync. The pairs' medians were 1.4 to 7.7 | 2.5; 0.49 | 9.5; 2.4 |
+| One consensus round. The idle cluster's R was 2.2 to 3.1 | 3.0 | 12.0 |
+| **A transfer:** 1.5 round trips and a sync | **4.3** | **16.7** |
+| The skeleton with `-interval 1ms -sync aio`: the median coordinator of one run of 10 s | 39 | 145 |
+
+### The runs
+
+The warm runs alternate, each on a new cluster with the generator of its own build. The cold runs have the settings of the second table, with a restart of all nodes 22 s before each load.
+**Their size is 10 GB per node, or 200 GB before replication: a tenth of the 2 TB.** That cluster had version 2, so 17f167f2 has no cold run. No check found a violation, and no transfer was ambiguous.
+
+| Three runs in order | Warm, 17f167f2 | Warm, a7efe460 | Cold, a7efe460 |
+|---|---|---|---|
+| p50, ms | 24.6, 27.7, 41.2 | 20.9, 21.2, 26.4 | 52.0, 30.3, 45.3 |
+| **p99, ms** | 1,056, 318, 364 | **376, 104, 189** | **Over 5,000, 344, 250** |
+| p99 of the median generator, ms | 187, 276, 285 | 104, 87, 116 | 270, 326, 227 |
+| Maximum, ms | Over 5,000, 1,096, 1,483 | 1,557, 691, 882 | Over 5,000, 1,806, 814 |
+| Failed transfers | 1, 0, 0 | 0, 0, 0 | **33,726**, 0, 0 |
+| CPU per transfer, µs | 645, 609, 580 | 600, 587, 576 | 1,206, 1,009, 1,212 |
+| KB written per transfer | 12.0, 11.7, 11.4 | 9.9, 9.5, 9.3 | 21.6, 18.3, 21.0 |
+| Stolen cores per machine | 0.6, 0.7, 0.9 | 0.6, 0.7, 0.8 | 0.6, 0.5, 0.6 |
+| `leader_elected`. A new cluster has 120 groups | 6, 48, 30 | 30, 47, 30 | 114, 147, 198 |
+| `jitter_detected` | | 10, 13, 14 | 15, 19, 23 |
+| `slowness_detected` | 1, 5, 4 | 4, 4, 3 | 5, 4, 5 |
+| Percent of the leases on machines that lost over 1.5 cores in that second | 3.9, 11.7, 17.2 | 1.1, 5.6, 4.8 | 4.8, 3.8, 4.4 |
+
+The warm p50 is 5 to 6 times the limit, and the p99 6 to 23 times. Without the run that failed, the cold p50 is 7 and 11 times the limit, and the p99 21 and 15 times. **The aim of twice the limit is missed.**
+The changes ran only together here, so these runs give none its own gain.
+
+### By phase
+
+Means in ms over the runs and their generators. A cell has the typical transfer, and then the slowest 1%. A starved generator weighs as much as any other, so the typical totals exceed the p50.
+
+| Phase | Warm, 17f167f2 | Warm, a7efe460 | Cold, first run | Cold, other two |
+|---|--:|--:|--:|--:|
+| Generator and client, over loopback | 7.5; 27 | 2.8; 19 | 9.3; 5 | 3.4; 10 |
+| Coordinator: queue and work | 8.2; 14 | 4.4; 36 | 17.5; 12 | 6.4; 14 |
+| Pacing, at three steps | 6.3; 10 | 5.3; 15 | 10.8; 17 | 7.1; 15 |
+| Network, three hops | 10.1; 66 | 7.2; 42 | 10.0; 20 | 7.8; 27 |
+| Leader: queue and work | 6.6; **155** | 3.2; **57** | 12.5; 125 | 6.7; **166** |
+| Table reads | 0; 0 | 0; 0 | 2.0; 28 | 0.8; 32 |
+| Syncs | 3.0; 13 | 2.4; 10 | 3.2; 7 | 3.5; 13 |
+| Follower: queue and work | 2.3; 7 | 2.2; 8 | 2.7; 4 | 3.5; 7 |
+| Waiting for a leaseholder or the clock, admission, retries | 1.7; **148** | 0; **13** | 6.5; 92 | 0.1; **123** |
+| Timeouts of failed transfers, and the rest | 0; 0 | 0; 0 | 0; **843** | 0; 8 |
+| Total | 45.8; 440 | 27.6; 200 | 74.5; 1,152 | 39.0; 414 |
+
+### What the machines did
+
+Shares of 4 cores with a7efe460. A machine keeps the role that it had in the new cluster, wherever the leases went. The last column is the mean of a node's two loops.
+
+| Machines | Computing | Sending | Generator | Other | Stolen | Idle | Disk busy | Event loops busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Warm: 12 coordinators | 11% | 16% | 13% | 12% | 15% | 33% | 15% | 32% |
+| 20 leaders | 8% | 13% | | 11% | 15% | 53% | 17% | 19% |
+| 28 followers | 4% | 9% | | 7% | 21% | 58% | 18% | 11% |
+| Cold: 12 coordinators | 17% | 20% | 12% | 18% | 10% | 23% | 23% | 56% |
+| 20 leaders | 16% | 18% | | 11% | 13% | 43% | 31% | 23% |
+| 28 followers | 13% | 14% | | 8% | 17% | 48% | 28% | 15% |
+| Preload, up to the 90%: 20 leaders | 25% | 19% | In other | 9% | 12% | 35% | 24% | 39% |
+| 40 importers | 28% | 19% | In other | 20% | 14% | 18% | 24% | 51% |
+
+**The preload** ran for 395 s at 24 MB/s per node. Forty importers shared the first 4 GB per node, and each then went on with more. Half had finished their share after 187 s, 90% after 252 s, and the last after 309 s.
+The last one's machine lost 2.3 cores, and those of the three before it 1.0 to 1.5. Its node had 6.1 GB at the end, when the median node had 9.7.
+
+### What stands in the way
+
+- **Leases flap, because a starved machine looks healthy once it is idle.** In a warm run, 15 to 26 of the 60 nodes reported jitter, for a median of 8 to 18 s. One triple moved its leases four times in 7 s: its leader, which lost 1.6 cores,
+  took them back and gave them up again. The preload had 987 elections, and half of its 130 repeated detections came within about 6 s of the node's recovery. Detection takes seconds, and each return pays them again.
+  In the warm runs, one node that lost 0.7 to 1.6 cores was still the slowest node of 144 to 170 of the 300 slowest transactions. A longer hold after each recurrence is untried.
+- **A move is cheap only for warm data.** On new clusters, the slowest 1% waited 13 ms for a leaseholder, the clock or admission, instead of 148. In the cold runs, `routing` or `clock_wait` was the longest stage of 192, 249 and 147 of the 300 slowest.
+  In the second, a leader with a jitter of 4.4 ms gave its leases to two followers. Within 2 s, one of them lagged by 140 ms, although it lost only 0.1 cores over the run, and passed them on. Transactions then took up to 1.4 s,
+  with 150 ms in `store_read`, and the p99 of two seconds was 627 and 811 ms, against 118 in the median second. The likely cause is that a follower has not cached the balances that a leader reads. **So with cold data, leaving a leader early can cost more than staying.**
+- **A starved coordinator sets the p99 of its own generator,** which may use no other node here. All failures were at generators whose machines lost 1.9 to 2.7 cores. The 33,726 were at two of them, in the first 16 s, when the leases
+  were still spread over about 44 nodes from the preload. None failed once the leases had gathered on 21, although one of the two lost over 2 cores again. No run had `--discovery`.
+- **The cold cluster never settled,** so its runs show the minutes after an import at full speed, and no steady state. The first began 32 s after the preload. Merges wrote 8 to 12 KB per transfer, and there were 1.9 to 2.7 table reads.
+  Nodes that had fallen behind [stored rows twice](#a-large-store), up to 18 GB instead of 10. Placement moved ranges and replicas from the preload on, and had over 220 groups instead of 120 after the third.
+  It does not gather leases while it has moves, so 37 to 48 nodes led in the third run, and a transfer took 5.8 frames instead of 4.4. I did not trace why it moved; the inflated sizes are the likely cause, as in [the large store](#a-large-store).
+- **The typical transfer** still waits at many steps, none of which has much over a quarter of its time, on machines that are 23 to 58% idle.
+
+### Wrong guesses and mistakes of method
+
+- **That the restarts caused the cold runs' lease moves.** A fourth run on that cluster had no restart, and accounts that were just created. It had a p50 of 45 ms, a p99 of 354, no failure, 162 elections and 150 changes of membership.
+  Placement was still moving when it ended, 7 minutes after the preload, and `parakv status` reported 1,338 under-replicated ranges.
+- **A cluster that 17f167f2 cannot open** leaves undecided whether the cold figures are a regression, or come from these hosts and the unsettled cluster. The next cold runs should keep version 1, alternate the builds, and wait until
+  merges and placement have ended. That would also show whether the slower merges of this release prolong that period.
+- The skeleton's first run hung, probably because one starved machine missed its start.
+
 ## At the limits
 
 All of these are single runs of commit 96e42872, unless they name another. No check found a violation, and no node stopped by itself.
