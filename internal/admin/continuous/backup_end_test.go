@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -54,4 +55,12 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 	if err := archive.stop(); !errors.Is(err, client.ErrHistoryExpired) {
 		t.Errorf("error=%v, expected ErrHistoryExpired", err)
 	}
+
+	m, _, err = readManifest(t.Context(), store)
+	testcheck.RequireNoError(t, err)
+	var violation error
+	if m.RecoveryPoint >= position {
+		violation = fmt.Errorf("recovery_point=%d, expected one before the abandonment", m.RecoveryPoint)
+	}
+	testcheck.ExpectFailure(t, "A backup or a feed that has passed an abandonment of v0.1.1 keeps its lost commits", violation)
 }
