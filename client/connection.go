@@ -84,6 +84,8 @@ type connection struct {
 	sent map[uint64]*call
 	// largeSentBytes is the size of the calls in sent above largeRequestBytes.
 	largeSentBytes int
+	// respondedAt is when a call last got its response.
+	respondedAt    time.Time
 	overdueCommits []overdueCommit
 	pingRequested  bool
 	failure        error
@@ -262,6 +264,7 @@ func (c *connection) completeCalls(responses []*parakvv1.Response, calls []*call
 		if call != nil {
 			c.roundTripMeter.observeLatency(now.Sub(call.sentAt))
 			call.traceResponse(response, now)
+			c.respondedAt = now
 			delete(c.sent, call.id)
 			c.largeSentBytes -= call.countLargeBytes()
 			c.activeCallCount.Add(-1)

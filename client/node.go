@@ -60,30 +60,42 @@ func (n *node) setSlow(isSlow bool) {
 	}
 }
 
-// disconnectIfSlow fails the calls of a slow node once one has been outstanding for maxAge, so that another
-// node resolves or repeats them. The open transactions of a node that keeps responding continue.
+// disconnectIfSlow repeats releaseOverdueCalls while a slow node has calls or open transactions.
 func (p *pool) disconnectIfSlow(node *node, maxAge time.Duration) {
 	connection := node.connection.Load()
 	if connection == nil || !node.isSlow.Load() || p.pickFast(p.routes.Load(), node) == nil {
 		return
 	}
-	switch age, hasCall := connection.measureOldestCall(); {
-	case hasCall && age >= maxAge:
+	switch mustClose, checkDelay := connection.releaseOverdueCalls(maxAge); {
+	case mustClose:
 		connection.cancel(fmt.Errorf("the node is slow, and has paused or left calls outstanding for SilenceTimeout=%v", p.config.SilenceTimeout))
-	case maxAge > 0 && (hasCall || connection.openTransactionCount.Load() > 0):
-		time.AfterFunc(maxAge-age, func() { p.disconnectIfSlow(node, maxAge) })
+	case maxAge > 0 && connection.ctx.Err() == nil && (connection.activeCallCount.Load() > 0 || connection.openTransactionCount.Load() > 0):
+		time.AfterFunc(checkDelay, func() { p.disconnectIfSlow(node, maxAge) })
 	}
 }
 
-// measureOldestCall returns the age of the oldest call without a response.
-func (c *connection) measureOldestCall() (age time.Duration, hasCall bool) {
+// releaseOverdueCalls lets another node resolve or repeat the calls that a slow node has left outstanding for maxAge. If it has
+// answered no call for that long either, the caller must close the connection. Otherwise the open transactions continue, because a step may be waiting for a lock.
+func (c *connection) releaseOverdueCalls(maxAge time.Duration) (mustClose bool, checkDelay time.Duration) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	calls := slices.AppendSeq(c.listUnsentCalls(), maps.Values(c.sent))
-	for _, call := range calls {
-		age = max(age, time.Since(monotonicOrigin)-call.queuedAt)
+	now, hasOverdueCall, quietTime := time.Since(monotonicOrigin), false, time.Since(c.respondedAt)
+	checkDelay = maxAge
+	for _, call := range slices.AppendSeq(c.listUnsentCalls(), maps.Values(c.sent)) {
+		if age := now - call.queuedAt; age >= maxAge {
+			hasOverdueCall = true
+		} else {
+			checkDelay = min(checkDelay, maxAge-age)
+		}
 	}
-	return age, len(calls) > 0 && c.failure == nil
+	c.mutex.Unlock()
+	if !hasOverdueCall || quietTime >= maxAge {
+		return hasOverdueCall, checkDelay
+	}
+	failure := fmt.Errorf("the node is slow, and address=%s has left the call outstanding for SilenceTimeout=%v", c.node.address, maxAge)
+	c.failMatchingCalls(failure, func(call *call) bool {
+		return now-call.queuedAt >= maxAge && call.countLargeBytes() == 0 && !call.isRollback && !call.isStep
+	})
+	return false, min(checkDelay, maxAge-quietTime)
 }
 
 // startNode makes the pool keep a connection to node from now on.

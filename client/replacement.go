@@ -73,10 +73,14 @@ func (c *connection) checkReplacement(frame *parakvv1.ResponseFrame) error {
 // isCurrent is false before addConnection, and after a replacement.
 func (c *connection) isCurrent() bool { return c.node.connection.Load() == c }
 
-// mayCloseAfterReplacement waits for the calls of a draining node, and fails those of a slow one over.
-func (c *connection) mayCloseAfterReplacement() bool {
-	if c.activeCallCount.Load() > 0 {
-		return c.isSlow.Load()
+// mayCloseAfterReplacement waits for the calls of a draining node, and fails the overdue ones of a slow node over.
+func (c *connection) mayCloseAfterReplacement(maxAge time.Duration) bool {
+	if c.activeCallCount.Load() == 0 {
+		return c.openTransactionCount.Load() == 0
 	}
-	return c.openTransactionCount.Load() == 0
+	if !c.isSlow.Load() {
+		return false
+	}
+	mustClose, _ := c.releaseOverdueCalls(maxAge)
+	return mustClose
 }

@@ -110,6 +110,27 @@ func TestClientBehindALoadBalancerLeavesADrainingNodeWithoutFailingItsTransactio
 	})
 }
 
+func TestClientBehindALoadBalancerKeepsItsTransactionOnASlowNodeThatResponds(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a", "b")
+		db, balancer := connectThroughLoadBalancer(t, cluster)
+		connection, txn := findConnection(db, balancer.address), beginTransaction(t, db)
+		stepTime := db.config.SilenceTimeout / 10
+		cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			time.Sleep(stepTime)
+			return respondWithSuccess(node, request)
+		})
+		cluster.nodes[0].isSlow.Store(true)
+		balancer.backend.Store(cluster.nodes[1])
+		for range 40 {
+			testcheck.RequireNoError(t, dropValue(txn.Get(t.Context(), keyA)))
+		}
+		requireEqual(t, "is_current", connection.isCurrent(), false)
+		testcheck.RequireNoError(t, dropValue(txn.Commit(t.Context())))
+		waitUntil(t, "the end of the replaced connection", func() bool { return connection.ctx.Err() != nil })
+	})
+}
+
 func TestClientBehindALoadBalancerRetriesOnAnotherNode(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := startFakeCluster(t, "a", "b")

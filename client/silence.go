@@ -114,7 +114,7 @@ func (c *connection) monitorSilence(pool *pool) error {
 			runtime.Gosched() // See waitForTick.
 		}
 		if !c.isCurrent() {
-			if replacedTickCount++; replacedTickCount >= silenceTickCount && c.mayCloseAfterReplacement() {
+			if replacedTickCount++; replacedTickCount >= silenceTickCount && c.mayCloseAfterReplacement(silenceTimeout) {
 				return errReplaced
 			}
 		}

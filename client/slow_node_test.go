@@ -87,3 +87,32 @@ func TestSlowNodeGetsRequestsOnlyWithoutAnotherActiveNode(t *testing.T) {
 	waitUntil(t, "the reconnection", func() bool { return findConnection(db, remote.address.Address) != nil })
 	requireEqual(t, "node after its recovery", readAndGetNode(t, cluster, db), slow)
 }
+
+func TestLockWaitOnASlowNodeThatRespondsEndsNoTransaction(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const stepTime, stepCount = 30 * time.Millisecond, 60
+		cluster := startFakeCluster(t, "a", "b")
+		client := cluster.connect(t, Config{Zone: "a", SilenceTimeout: 400 * time.Millisecond})
+		active, waiting := beginTransaction(t, client), beginTransaction(t, client)
+		testcheck.RequireNoError(t, dropValue(active.Get(t.Context(), keyA))) // The first step selects the node.
+		var requestCount atomic.Int32
+		cluster.setHandler(func(node *fakeNode, request *parakvv1.Request) *parakvv1.Response {
+			if node.isSlow.Store(node == cluster.nodes[0]); node == cluster.nodes[0] && requestCount.Add(1) <= 2 {
+				return nil
+			}
+			return respondWithSuccess(node, request)
+		})
+		getResult, stepResult := make(chan error, 1), make(chan error, 1)
+		go func() { getResult <- dropValue(client.Get(t.Context(), keyA)) }()
+		go func() { stepResult <- dropValue(waiting.Get(t.Context(), keyA)) }()
+		for range stepCount {
+			time.Sleep(stepTime)
+			testcheck.RequireNoError(t, dropValue(active.Get(t.Context(), keyA)))
+		}
+		if len(getResult) != 1 || len(stepResult) != 0 {
+			t.Fatalf("ended_get_count=%d and ended_step_count=%d, expected 1 and 0", len(getResult), len(stepResult))
+		}
+		testcheck.RequireNoError(t, <-getResult)
+		<-stepResult
+	})
+}
