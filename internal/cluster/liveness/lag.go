@@ -57,9 +57,11 @@ type ownLag struct {
 	hasJitter                    atomic.Bool
 	typicalSync                  movingMedian
 	typicalLag, typicalRoundTrip movingMedian
+	typicalNearestRoundTrip      movingMedian
 	leastRoundTrip               movingMinimum
 	greatestRoundLag             movingMaximum
 	roundTime, unqueuedRoundTime atomic.Int64
+	nearestRoundTime             atomic.Int64
 	congestionDelay              atomic.Int64
 	links                        []zoneLink
 	nextNeighborReportAt         time.Duration

@@ -48,6 +48,11 @@ func (m *movingMaximum) addSample(now, sample time.Duration) (maximum time.Durat
 // leaseholder in the most distant zone. It needs no traffic. Any goroutine may call it.
 func (t *Tracker) GetRoundTime() time.Duration { return time.Duration(t.lag.roundTime.Load()) }
 
+// GetNearestRoundTime is GetRoundTime for a leaseholder in the nearest other zone, so one slow link does not raise it.
+func (t *Tracker) GetNearestRoundTime() time.Duration {
+	return time.Duration(t.lag.nearestRoundTime.Load())
+}
+
 // GetUnqueuedRoundTime is GetRoundTime without the queueing in sockets, which would
 // raise the least window of admission and so sustain itself.
 func (t *Tracker) GetUnqueuedRoundTime() time.Duration {
@@ -58,14 +63,16 @@ func (t *Tracker) GetUnqueuedRoundTime() time.Duration {
 // A slow node gives up its leases, so neither its lag nor its link counts.
 func (t *Tracker) ObserveCompletedLag(now, localLag time.Duration) {
 	t.lag.typicalLag.addSample(localLag)
-	var roundTrip time.Duration
+	var roundTrip, nearestRoundTrip time.Duration
 	for _, link := range t.lag.links {
 		if now-link.measuredAt < lagReportLifetime && !t.IsSlow(link.peer) {
-			roundTrip = max(roundTrip, link.Duration)
+			roundTrip, nearestRoundTrip = max(roundTrip, link.Duration), min(cmp.Or(nearestRoundTrip, link.Duration), link.Duration)
 		}
 	}
 	if roundTrip > 0 {
-		t.lag.typicalRoundTrip.addSample(roundTrip)
+		// A leaseholder is within leaseDuration of a follower, which relays around a slower link.
+		t.lag.typicalRoundTrip.addSample(min(roundTrip, nearestRoundTrip+leaseDuration))
+		t.lag.typicalNearestRoundTrip.addSample(nearestRoundTrip)
 	}
 	lags := []time.Duration{t.lag.typicalLag.median}
 	for _, report := range t.listLagReports(false) {
@@ -80,5 +87,6 @@ func (t *Tracker) ObserveCompletedLag(now, localLag time.Duration) {
 	// next ones take. The limit lets the estimate fall as soon as a stall has ended.
 	peakLag := min(t.lag.greatestRoundLag.addSample(now, max(totalLag, 2*localLag)), 3*totalLag)
 	t.lag.roundTime.Store(int64(2*t.lag.typicalRoundTrip.median + peakLag))
+	t.lag.nearestRoundTime.Store(int64(2*t.lag.typicalNearestRoundTrip.median + peakLag))
 	t.lag.unqueuedRoundTime.Store(int64(2*t.lag.leastRoundTrip.addSample(now, t.lag.typicalRoundTrip.median) + totalLag))
 }

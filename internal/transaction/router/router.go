@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -125,6 +126,8 @@ type Router struct {
 	confirmations map[kv.GroupID][]wire.CallID
 	relayChecks   map[kv.GroupID]relayCheck
 	linkChecks    []linkCheck
+	// linkCheckCount numbers the probes of linkChecks.
+	linkCheckCount wire.CallID
 	// outages has the groups that are being probed, and outageOrder the same in
 	// a deterministic order.
 	outages     map[kv.GroupID]*outage
@@ -265,8 +268,14 @@ func (r *Router) getOrCreateRoute(group kv.GroupID) *route {
 // setRoute makes the next Tick re-send the calls that went to another node.
 func (r *Router) setRoute(group kv.GroupID, leader, relay kv.NodeID) {
 	current := r.getOrCreateRoute(group)
-	r.hasNewRoute = r.hasNewRoute || current.leader != leader
-	*current = route{leader: leader, relay: relay}
+	next := route{leader: leader, relay: relay}
+	if current.leader != leader {
+		r.hasNewRoute = true
+	} else if current.link.isSlow {
+		// A direct response of any age confirms the leader, but only a comparison shows that the link is fast.
+		next.relay, next.link = cmp.Or(relay, current.relay), current.link
+	}
+	*current = next
 }
 
 // findTarget returns the node to send to, or zero. origin is set for a relay.
@@ -315,7 +324,7 @@ func (r *Router) send(call *Call) {
 	if call.Credit != nil && !r.acquireCredit(call, target == call.target) {
 		return
 	}
-	if origin != 0 && r.routes[call.Group].link.isSlow {
+	if origin != 0 && r.hasRelayHoldEnded(&r.routes[call.Group]) {
 		r.startLinkCheckIfDue(call.Group)
 	}
 	r.backlog.inFlightCount++
@@ -360,7 +369,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 	case isRedirect && isAnnouncement(envelope.CallID):
 		r.handleAnnouncement(envelope.Group, envelope.From, redirect.Leader)
 	case isRedirect && isLinkProbe(envelope.CallID):
-		r.handleLinkProbeResponse(envelope.Group, envelope.From, redirect.Leader)
+		r.handleLinkProbeResponse(envelope.CallID, envelope.Group, envelope.From, redirect.Leader)
 	case isProxyProbe(envelope.CallID):
 		r.recordProxy(envelope)
 	case call == nil:
@@ -411,6 +420,9 @@ func (r *Router) followRedirect(call *Call, leader kv.NodeID) {
 	case route.leader != call.target && route.relay != call.target:
 		r.send(call) // The route changed after the call was sent.
 	case leader == 0 || leader == route.leader:
+		if call.target == route.relay {
+			route.link.isSlow = false // The relay no longer reaches the leader.
+		}
 		r.park(call)
 	default:
 		r.setRoute(call.Group, leader, 0)
@@ -446,6 +458,8 @@ func (r *Router) Tick() {
 		case !call.isRelayed:
 			r.checkLinkIfOverdue(call)
 			r.slots[slot].recheckAt, r.slots[slot].target = min(now+recheckInterval, call.Deadline), call.target
+		default:
+			r.checkLinkIfOverdue(call)
 		}
 	}
 	r.RerouteCalls()
@@ -484,7 +498,7 @@ func (r *Router) isResendDue(call *Call) bool {
 	switch route, age := r.getOrCreateRoute(call.Group), r.context.Now-call.sentAt; call.target {
 	case route.leader:
 		// A relay that has become the leader may have passed the request to its predecessor.
-		return age >= r.getResendInterval(call) || call.isRelayed || (r.prefersRelay(route) && call.isSmallPrepare())
+		return age >= r.getResendInterval(call) || call.isRelayed || (r.prefersRelay(route) && call.isSmallRequest())
 	case route.relay:
 		return age >= relayResendInterval && r.admitRelayedResend(call)
 	default:

@@ -25,7 +25,7 @@ leaseholder, for which a relay only adds work. Suspecting the peer would end wit
 
 - A group with an overdue Prepare gets up to three probes per second from each loop. A relayed call has two more hops, and no direct acknowledgement.
 - If the link is fast while unused, each return to it delays some transfers by about 400 ms. The time between returns doubles up to 64 s.
-- Only writes start a comparison. The leader's appends to the follower behind the link, and its pushes to that coordinator, still queue there.
+- Only writes started a comparison, until [a later fix](relay-choice-is-not-kept-current.md). The leader's appends to the follower behind the link, and its pushes to that coordinator, still queue there.
 
 ## Test
 

@@ -20,6 +20,13 @@ and the p99 29 and 72 ms, on cores that also ran other tests.
 
 The router had the same mistake for [one slow link](degraded-links-are-not-detected.md).
 
+## What remains
+
+A second model measured lower rates at 200 transfers/s. At 2 and 3%, the node was never detected, and the p99 was 170 to 490 ms. At 4 and 5% it took
+23 and 10 s, and at 5% the node recovered twice while the loss continued. A period of a link has about 16 packets, so at 3% only 39% of the periods
+have a loss, and the median needs five of nine on both links. A statistic over 20 to 30 s would show it, but the peers must report the same one, or a
+shared stall would outlast their reports. That was not built.
+
 ## Test
 
-`TestNodeWithPacketLossGivesUpItsLeases`, which was an expected failure.
+`TestNodeWithPacketLossGivesUpItsLeases`, which was an expected failure. Its case with few lost packets still is.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -54,8 +55,21 @@ func (s *slowScript) checkLoadAfterReaction(coordinator *simulation.Host, maxLat
 	return nil
 }
 
+// losePackets delays a connection of host until the retransmission of each lost packet.
+func (s *slowScript) losePackets(host *simulation.Host, lossProbability float64) {
+	const retransmissionTimeout = 200 * time.Millisecond
+	random := rand.New(rand.NewPCG(*seed, 0))
+	s.queueFrames(func(frame *simulation.Frame) bool { return frame.From == host.GetID() || frame.To == host.GetID() },
+		func(_ *simulation.Frame, queueTime time.Duration) time.Duration {
+			if queueTime <= s.cluster.Network.ZoneDelay && random.Float64() < lossProbability {
+				return retransmissionTimeout
+			}
+			return 0
+		})
+}
+
 func TestNodeWithPacketLossGivesUpItsLeases(t *testing.T) {
-	const lossProbability, retransmissionTimeout, maxLatency = 0.05, 200 * time.Millisecond, 50 * time.Millisecond
+	const lossProbability, maxLatency = 0.05, 50 * time.Millisecond
 	t.Run("all packets", func(t *testing.T) {
 		s := startSlowScript(t)
 		leader, _, _ := s.getInitialMembers(bob)
@@ -63,17 +77,17 @@ func TestNodeWithPacketLossGivesUpItsLeases(t *testing.T) {
 		s.requireSuccess(s.checkLoadAfterReaction(s.coordinator, maxLatency))
 	})
 	t.Run("some packets", func(t *testing.T) {
-		s, random := startSlowScript(t), rand.New(rand.NewPCG(*seed, 0))
+		s := startSlowScript(t)
 		leader, _, _ := s.getInitialMembers(bob)
-		// A lost packet delays its connection until the retransmission.
-		s.queueFrames(func(frame *simulation.Frame) bool { return frame.From == leader.GetID() || frame.To == leader.GetID() },
-			func(_ *simulation.Frame, queueTime time.Duration) time.Duration {
-				if queueTime <= s.cluster.Network.ZoneDelay && random.Float64() < lossProbability {
-					return retransmissionTimeout
-				}
-				return 0
-			})
+		s.losePackets(leader, lossProbability)
 		s.requireSuccess(s.checkLoadAfterReaction(s.coordinator, maxLatency))
+	})
+	t.Run("few packets", func(t *testing.T) {
+		s := startSlowScript(t)
+		leader, _, _ := s.getInitialMembers(bob)
+		s.losePackets(leader, 0.01)
+		s.runLoad(s.coordinator, 20*time.Second)
+		testcheck.ExpectFailure(t, "A node that loses a few percent of its packets keeps its leases", s.checkLoadAfterReaction(s.coordinator, maxLatency))
 	})
 }
 
@@ -136,5 +150,56 @@ func TestLateResponsesOfALeaseholderSelectNoRelay(t *testing.T) {
 			s.runLoad(s.rival, 5*time.Second)
 			s.requireEventCount("slow_link_detected", 0)
 		})
+	}
+}
+
+func TestCoordinatorKeepsItsRelayBesideALinkWithHighLatency(t *testing.T) {
+	const ms = time.Millisecond
+	for _, delay := range []time.Duration{150 * ms, 300 * ms, 1000 * ms, 2500 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := startSlowScript(t)
+			leader, coordinator, _ := s.getInitialMembers(bob)
+			isOnLink := func(id kv.NodeID) bool { return id == leader.GetID() || id == coordinator.GetID() }
+			s.queueFrames(func(frame *simulation.Frame) bool { return isOnLink(frame.From) && isOnLink(frame.To) },
+				func(*simulation.Frame, time.Duration) time.Duration { return delay })
+			s.runFor(12 * time.Second) // The heartbeats measure the link before any Prepare is overdue.
+			for range 3 {
+				s.requireSuccess(s.checkLoadAfterReaction(coordinator, 50*ms))
+			}
+		})
+	}
+}
+
+func TestCoordinatorLeavesASlowRelayBeforeItsHoldTimeEnds(t *testing.T) {
+	const delay = 600 * time.Millisecond
+	s, isDirectLinkSlow := startSlowScript(t), true
+	leader, coordinator, relay := s.getInitialMembers(bob)
+	isOnLink := func(frame *simulation.Frame, follower *simulation.Host) bool {
+		return frame.From == follower.GetID() && frame.To == leader.GetID()
+	}
+	s.queueFrames(func(frame *simulation.Frame) bool {
+		return !frame.Urgent && (isDirectLinkSlow && isOnLink(frame, coordinator) || !isDirectLinkSlow && isOnLink(frame, relay))
+	},
+		func(*simulation.Frame, time.Duration) time.Duration { return delay })
+	s.runLoad(coordinator, 32*time.Second)
+	requireBelow(s.script, "min_relayed_count", 0, s.countRelayedPrepares(coordinator))
+
+	isDirectLinkSlow = false
+	s.requireSuccess(s.checkLoadAfterReaction(coordinator, 50*time.Millisecond))
+}
+
+func TestCoordinatorThatOnlyReadsUsesARelay(t *testing.T) {
+	s := startSlowScript(t)
+	leader, coordinator, _ := s.getInitialMembers(bob)
+	s.queueFrames(func(frame *simulation.Frame) bool {
+		return !frame.Urgent && frame.From == coordinator.GetID() && frame.To == leader.GetID()
+	},
+		func(*simulation.Frame, time.Duration) time.Duration { return 2 * time.Second })
+	s.submitGets(coordinator, 10, 1, bob) // Each loop has its own router.
+	s.runFor(time.Second)
+	for range 100 {
+		get := s.submitGets(coordinator, 1, 1, bob)[0]
+		s.runFor(100 * time.Millisecond)
+		requireEqual(s.script, "is_served", get.Response != nil && get.Response.GetError() == nil, true)
 	}
 }

@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -80,6 +82,30 @@ func TestLeaderWhoseShardsAloneAreDelayedLosesItsLease(t *testing.T) {
 	s.requireEventCount("slowness_detected", 0)
 }
 
+func TestStarvedNodeThatIsPromptWhileIdleRegainsNoLease(t *testing.T) {
+	const stallTime, runTime = 13 * time.Millisecond, 4 * time.Millisecond
+	s := startSlowScript(t)
+	starved, _, _ := s.getInitialMembers(bob)
+	leaseholder, returnCount := starved, 0
+	s.repeatUntilHealed(0, stallTime+runTime, func() {
+		if leaseholder == starved {
+			starved.StallShard(0, stallTime)
+		}
+	})
+	for end := s.cluster.Now() + 40*time.Second; s.cluster.Now() < end; s.runFor(100 * time.Millisecond) {
+		previous := leaseholder
+		if leaseholder = s.awaitLeaseholder(bob).Host; leaseholder == starved && previous != starved {
+			returnCount++
+		}
+	}
+	s.requireEvent("jitter_detected")
+	var violation error
+	if returnCount > 0 {
+		violation = fmt.Errorf("return_count=%d of the lease to the starved node, expected 0", returnCount)
+	}
+	testcheck.ExpectFailure(t, "A node that lacks CPU time regains its leases while it is idle", violation)
+}
+
 func TestJitterThatFollowsTheLeaseStopsMovingIt(t *testing.T) {
 	s := startSlowScript(t)
 	first, second, third := s.getInitialMembers(bob)
@@ -96,6 +122,29 @@ func TestJitterThatFollowsTheLeaseStopsMovingIt(t *testing.T) {
 	followLease(90 * time.Second)
 	// Each replica tries once.
 	requireEqual(s.script, "move_count", s.awaitLeaseholder(bob).Term-initialTerm, 3)
+}
+
+func TestBriefJitterOfAPeerDoesNotHideALaterFault(t *testing.T) {
+	const ms = time.Millisecond
+	s := startSlowScript(t)
+	leader, peer, _ := s.getInitialMembers(bob)
+	isLeaderPausing, isPeerPausing := true, false
+	s.pauseRandomly(leader, 15*ms, func() bool { return isLeaderPausing })
+	s.pauseRandomly(peer, 40*ms, func() bool { return isPeerPausing })
+	s.awaitEvent("jitter_detected")
+	isLeaderPausing, isPeerPausing = false, true
+	s.runFor(1200 * ms)
+	isPeerPausing = false
+	s.runFor(20 * time.Second)
+	s.waitUntil("the lease returns", func() bool { return s.awaitLeaseholder(bob).Host == leader })
+
+	isLeaderPausing = true
+	s.runFor(5 * jitterReactionTime)
+	var violation error
+	if s.awaitLeaseholder(bob).Host == leader {
+		violation = fmt.Errorf("node_id=%d has kept its lease through %v of pauses", leader.GetID(), 5*jitterReactionTime)
+	}
+	testcheck.ExpectFailure(t, "Brief jitter of a peer can hide a node's jitter for ten minutes", violation)
 }
 
 func TestJitterOfAllReplicasMovesNoLease(t *testing.T) {
