@@ -113,6 +113,8 @@ func TestLockWaitOnASlowNodeThatRespondsEndsNoTransaction(t *testing.T) {
 			t.Fatalf("ended_get_count=%d and ended_step_count=%d, expected 1 and 0", len(getResult), len(stepResult))
 		}
 		testcheck.RequireNoError(t, <-getResult)
-		<-stepResult
+		if err := <-stepResult; err == nil || !strings.Contains(err.Error(), "the node is slow") {
+			t.Errorf("error=%v of the step once the node answers nothing, expected the node's slowness", err)
+		}
 	})
 }
