@@ -26,8 +26,6 @@ type leadership struct {
 	// transferDeadline is set once a transfer starts, which ends the lease for the term.
 	transferDeadline time.Duration
 	transferTarget   kv.ReplicaID
-	// deferredVoteRequest is from transferTarget.
-	deferredVoteRequest *wire.Raft
 	// proposedVoters is set while a membership change is in the log but not applied.
 	proposedVoters []kv.ReplicaID
 	// membershipIndex is at or above the last applied membership change.
@@ -241,7 +239,7 @@ func (r *Replica) tickLeader() bool {
 		r.abandonTransfer()
 		return true
 	}
-	if l.deferredVoteRequest != nil {
+	if r.deferredVoteRequest != nil {
 		r.ScheduleFlush()
 	}
 	isBusy := (r.leaseholder != nil && r.advanceHandover()) || l.transferDeadline != 0

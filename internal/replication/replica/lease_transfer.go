@@ -165,12 +165,15 @@ func (r *Replica) startRaftTransfer(target kv.ReplicaID) {
 
 // advanceTransfer follows the output of the Raft library, in each batch of events of a transfer.
 func (r *Replica) advanceTransfer() {
-	l := r.leadership
-	if r.successor.term <= r.term && r.isLogSent(l.transferTarget) {
+	if r.successor.term <= r.term && r.isLogSent(r.leadership.transferTarget) {
 		r.startSuccessorElection()
 	}
-	if request := l.deferredVoteRequest; request != nil && !r.mayStillRespond() {
-		l.deferredVoteRequest = nil
+}
+
+// releaseTransferVote handles deferredVoteRequest once the last entries are applied, or the leadership has ended.
+func (r *Replica) releaseTransferVote() {
+	if request := r.deferredVoteRequest; !r.mayStillRespond() {
+		r.deferredVoteRequest = nil
 		r.handleRaft(request)
 	}
 }
@@ -181,13 +184,13 @@ func (r *Replica) mayStillRespond() bool {
 }
 
 // deferTransferVote reports whether it has postponed the successor's request, which can overtake the acknowledgements of the last
-// entries. Their callers would otherwise repeat them with the successor. The third voter's vote suffices meanwhile.
+// entries. Their callers would otherwise repeat them with the successor. A third voter can elect it meanwhile.
 func (r *Replica) deferTransferVote(request *wire.Raft) bool {
 	l := r.leadership
 	if l == nil || request.From != l.transferTarget || request.Term != r.term+1 || request.GetType() != raftpb.MsgVote || !r.mayStillRespond() {
 		return false
 	}
-	l.deferredVoteRequest = wire.Retain(request).(*wire.Raft)
+	r.deferredVoteRequest = wire.Retain(request).(*wire.Raft)
 	return true
 }
 

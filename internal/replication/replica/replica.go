@@ -99,6 +99,8 @@ type Replica struct {
 	successor  successor
 	successorQueue
 	replacement replacement
+	// deferredVoteRequest is from the target of a lease transfer. It outlasts the leadership, because a candidate does not repeat it.
+	deferredVoteRequest *wire.Raft
 	// receivedAppends serves only traces.
 	receivedAppends []receivedAppend
 	// verification has the latest result of the comparison of the group's replicas.
@@ -346,6 +348,9 @@ func (r *Replica) flush() {
 		}
 		if r.leadership != nil && r.leadership.transferTarget != 0 {
 			r.advanceTransfer()
+		}
+		if r.deferredVoteRequest != nil {
+			r.releaseTransferVote()
 		}
 		if !r.hasReady() {
 			return

@@ -73,6 +73,24 @@ func TestGroupElectsAnotherLeaderIfTheSuccessorMissesTheLastEntry(t *testing.T) 
 	s.requireBalances(90, 110)
 }
 
+// The successor's response of the next term ends the leadership while the vote is deferred.
+func TestSuccessorGetsTheDeferredVoteOfAPredecessorThatHasSteppedDown(t *testing.T) {
+	s := startScript(t)
+	leader, target, third := s.getInitialMembers(bob)
+	crashHosts(third)
+	s.runFor(quietPeriod)
+	lost := s.holdMessages(messages{class: appendReplies, key: bob, from: target})
+	s.holdMessages(messages{class: directAcks, from: target})
+	add := s.submitBatch(leader, makeAdd(bob, 10))
+	lost.awaitMessage()
+	lost.dropMessages()
+	startedAt := s.cluster.Now()
+	s.transferLease(bob, target)
+	requireBelow(s, "outage", s.cluster.Now()-startedAt, 100*time.Millisecond)
+	add.requireCommit()
+	s.submitGet(bob).requireRows("bob=110")
+}
+
 // maxInheritedAddWait is a few rounds, and far below locktable.AddOrderWindow.
 const maxInheritedAddWait = 30 * time.Millisecond
 
