@@ -132,6 +132,7 @@ The [design decisions](../README.md) have their own index.
 - [A catch-up deletes the last copy of a row](replication/key-list-deletes-the-last-copy.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)
 - [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)
+- [A planned lease move lost the predecessor's vote beside a stopped voter](replication/lease-move-loses-its-deferred-vote.md)
 
 ## Restarts, copies and lost nodes
 
@@ -404,6 +405,7 @@ The [design decisions](../README.md) have their own index.
 - [A rollback to v0.1.1 expired restored rows early](backup/rollback-expires-restored-rows.md)
 - [A promotion that the cluster version refused still ended the standby](backup/refused-promotion-ends-the-standby.md)
 - [The upgrade did not end a running backup that had passed an abandonment](backup/running-backup-passes-a-dated-abandonment.md)
+- [The time of an abandonment can precede the commits that it lost](backup/abandonment-time-precedes-lost-commits.md)
 - [A second restore counted the delay of the first as age](backup/second-restore-counts-the-first-delay.md)
 - [A full location could not be pruned](backup/full-location-cannot-be-pruned.md)
 - [A restore expired the idempotency keys that its runbook relied on](backup/restore-counts-its-delay-as-age.md)

@@ -163,8 +163,14 @@ func (a *archiver) archiveFeed(ctx context.Context) error {
 }
 
 func (a *archiver) readFeed(ctx context.Context, after client.Timestamp) error {
-	var warnedAt time.Time
+	var warnedAt, advancedAt time.Time
 	for event, err := range a.cluster.DB.ReadChanges(ctx, client.ChangeOptions{After: after}) {
+		if err == nil && event.Timestamp > after {
+			if time.Since(advancedAt) >= minAbandonmentStall {
+				err = a.checkSingleHistory(ctx, a.writer.getManifest())
+			}
+			after, advancedAt = event.Timestamp, time.Now()
+		}
 		if ctx.Err() != nil {
 			break
 		}

@@ -16,10 +16,12 @@ const (
 	maxEndBytes = 64 << 10
 	// endCheckInterval is how long a standby waits for a new segment before it reads that object.
 	endCheckInterval = 3 * time.Second
+	// minAbandonmentStall is below the time for which a group waits until an operator has abandoned its voter.
+	minAbandonmentStall = time.Second
 )
 
-// checkSingleHistory fails if the backup has passed an abandonment, as it can while a leaseholder runs v0.1.1.
-// The feed refuses only a position from before the abandonment.
+// checkSingleHistory fails if the backup has passed an abandonment, as it can while a leaseholder runs v0.1.1, or with
+// lost commits from clocks that were ahead. The feed refuses only a position below the time of the abandonment.
 func (a *archiver) checkSingleHistory(ctx context.Context, m *manifest) error {
 	if err := a.cluster.CheckNoAbandonment(ctx, m.Snapshots[0].Timestamp); err != nil {
 		return fmt.Errorf("%w; a restore or a standby that passes an abandonment may combine lost commits with later ones", err)

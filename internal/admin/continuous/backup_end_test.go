@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -13,13 +14,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
-func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
-	nodes := servertest.StartCluster(t, servertest.Options{ChangeRetention: time.Hour})
-	source, store := connectToCluster(t, nodes), objectstore.Directory(t.TempDir())
-	archive := source.startArchive(store, ArchiveOptions{})
-	archive.waitUntilRestorable(source.commitRandomChanges(1))
-	testcheck.RequireNoError(t, archive.stop())
-
+// abandonLastNode returns a later position that the feed has served.
+func abandonLastNode(t *testing.T, nodes *servertest.Cluster, source *testCluster) (position client.Timestamp) {
+	t.Helper()
 	request := &parakvv1.AbandonNodeRequest{NodeId: source.Pool.GetStatuses(t.Context(), nodes.Endpoints[2:])[0].GetNodeId()}
 	testcheck.RequireNoError(t, nodes.StopNode(2))
 	for _, endpoint := range nodes.Endpoints[:2] {
@@ -30,8 +27,6 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 			return err == nil
 		})
 	}
-	// The recovery point passes the abandonment, as with leaseholders of v0.1.1.
-	var position client.Timestamp
 	waitUntil(t, "the feed has served a later position", func() bool {
 		position = source.readTimestamp()
 		for _, err := range source.DB.ReadChanges(t.Context(), client.ChangeOptions{After: position, Until: position + 1}) {
@@ -41,6 +36,18 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 		}
 		return true
 	})
+	return position
+}
+
+func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
+	nodes := servertest.StartCluster(t, servertest.Options{ChangeRetention: time.Hour})
+	source, store := connectToCluster(t, nodes), objectstore.Directory(t.TempDir())
+	archive := source.startArchive(store, ArchiveOptions{})
+	archive.waitUntilRestorable(source.commitRandomChanges(1))
+	testcheck.RequireNoError(t, archive.stop())
+
+	// The recovery point passes the abandonment, as with leaseholders of v0.1.1.
+	position := abandonLastNode(t, nodes, source)
 	m, version, err := readManifest(t.Context(), store)
 	testcheck.RequireNoError(t, err)
 	m.RecoveryPoint = position
@@ -63,4 +70,41 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 		violation = fmt.Errorf("recovery_point=%d, expected one before the abandonment", m.RecoveryPoint)
 	}
 	testcheck.ExpectFailure(t, "A backup or a feed that has passed an abandonment of v0.1.1 keeps its lost commits", violation)
+}
+
+func TestRunningBackupChecksForAnAbandonmentAfterAStall(t *testing.T) {
+	nodes := servertest.StartCluster(t, servertest.Options{ChangeRetention: time.Hour})
+	source, store := connectToCluster(t, nodes), objectstore.Directory(t.TempDir())
+	earlier := source.readTimestamp()
+	abandonLastNode(t, nodes, source)
+	writer, err := startRun(t.Context(), source.Cluster, store, 0, func(*manifest) {})
+	testcheck.RequireNoError(t, err)
+	start := writer.getManifest()
+	position := start.RecoveryPoint
+	a := &archiver{cluster: source.Cluster, store: store, writer: writer, segmenter: newSegmenter(start, func(*draft) {})}
+	getPosition := func() client.Timestamp {
+		a.segmenter.mutex.Lock()
+		defer a.segmenter.mutex.Unlock()
+		return a.segmenter.next.through
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- a.readFeed(ctx, position) }()
+	waitUntil(t, "the feed has advanced", func() bool { return getPosition() > position })
+
+	// The oldest snapshot precedes the abandonment and the position follows it, as after lost commits from clocks that were ahead.
+	// The feed stalls meanwhile.
+	a.segmenter.mutex.Lock()
+	err = writer.editManifest(t.Context(), func(m *manifest) { m.Snapshots[0].Timestamp = earlier })
+	time.Sleep(2 * minAbandonmentStall)
+	a.segmenter.mutex.Unlock()
+	testcheck.RequireNoError(t, err)
+	source.commitRandomChanges(1)
+	last := source.commitRandomChanges(1)
+	waitUntil(t, "the backup has ended or continued", func() bool { return len(result) > 0 || getPosition() >= last })
+	cancel()
+	if err := <-result; !errors.Is(err, client.ErrHistoryExpired) {
+		t.Errorf("error=%v, expected ErrHistoryExpired", err)
+	}
 }

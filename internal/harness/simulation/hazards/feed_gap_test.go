@@ -82,8 +82,7 @@ func TestAbandonmentEndsTheEarlierPositionsOfTheFeed(t *testing.T) {
 
 func TestAbandonmentEndsTheEarlierSnapshots(t *testing.T) {
 	g := startWaitingGroup(t, bob, absences["crashed"])
-	// Each node dates the abandonment by its own clock, which may trail the observer's.
-	before := min(g.lagging.GetNode().ReadClusterTime(), g.faulty.GetNode().ReadClusterTime())
+	before := g.readClusterTime()
 	offers := g.holdMessages(messages{class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult)})
 	g.abandonAbsentNode()
 	after := g.commitBatch(makeAdd(bob, 1))
