@@ -87,6 +87,8 @@ type jitterDetector struct {
 	median, upperQuartile time.Duration
 	// loadJitter is the part of the jitter that the latest move has shown to belong to the work. It applies until loadJitterExpiry.
 	loadJitter, loadJitterExpiry time.Duration
+	// upperQuartileAtMove is the most that the move can have carried to a replica.
+	upperQuartileAtMove time.Duration
 }
 
 // HasJitter reports whether this node's jitter makes it degraded. Any goroutine may call it.
@@ -127,6 +129,7 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 	}
 	if d.isSlow {
 		d.loadJitter, d.loadJitterExpiry = min(d.median, busyLag), now+loadJitterLifetime
+		d.upperQuartileAtMove = d.upperQuartile
 		for p := range t.iteratePeers() {
 			p.lag.jitter.reportedAtMove = p.lag.jitter.reported
 		}
@@ -203,7 +206,7 @@ func (t *Tracker) measureLoadJitter(now time.Duration, isExcessive bool) {
 	}
 	for p := range t.iteratePeers() {
 		if p.replicaCount.Load() > 0 {
-			d.loadJitter = max(d.loadJitter, p.lag.jitter.reported-p.lag.jitter.reportedAtMove)
+			d.loadJitter = max(d.loadJitter, min(p.lag.jitter.reported-p.lag.jitter.reportedAtMove, d.upperQuartileAtMove))
 		}
 	}
 }

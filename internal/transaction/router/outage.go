@@ -18,6 +18,8 @@ const (
 	// awaitingUnavailableAfter replaces it once a replica waits for an unreachable node,
 	// because no election is then in progress.
 	awaitingUnavailableAfter = 250 * time.Millisecond
+	// congestionDelaysPerFailover extends unavailableAfter, because a failover waits for many syncs in succession.
+	congestionDelaysPerFailover = 10
 	// outageLinger is how long a group is probed after the last call for it.
 	outageLinger = 5 * time.Second
 )
@@ -64,7 +66,11 @@ func (r *Router) IsUnavailable(group kv.GroupID) bool {
 		return false
 	}
 	age := r.context.Now - o.startedAt
-	return age >= unavailableAfter || (o.awaitedNode != 0 && age >= awaitingUnavailableAfter)
+	failoverTime := unavailableAfter
+	if delay := r.context.Liveness.GetCongestionDelay(); delay > 0 && !r.isMajoritySuspected(group) {
+		failoverTime += congestionDelaysPerFailover * delay
+	}
+	return age >= failoverTime || (o.awaitedNode != 0 && age >= awaitingUnavailableAfter)
 }
 
 // IsCutOff reports whether this node has no route to the group, and suspects a majority of it. No failover ends that.

@@ -124,21 +124,33 @@ func TestJitterThatFollowsTheLeaseStopsMovingIt(t *testing.T) {
 	requireEqual(s.script, "move_count", s.awaitLeaseholder(bob).Term-initialTerm, 3)
 }
 
-func TestBriefJitterOfAPeerDoesNotHideALaterFault(t *testing.T) {
+// overlapJitterOfAPeer lets a follower pause just as the jitter of bob's leader ends, and waits until that leads again.
+func (s *slowScript) overlapJitterOfAPeer(maxPeerSlice time.Duration) (leader *simulation.Host) {
 	const ms = time.Millisecond
-	s := startSlowScript(t)
 	leader, peer, _ := s.getInitialMembers(bob)
 	isLeaderPausing, isPeerPausing := true, false
 	s.pauseRandomly(leader, 15*ms, func() bool { return isLeaderPausing })
-	s.pauseRandomly(peer, 40*ms, func() bool { return isPeerPausing })
+	s.pauseRandomly(peer, maxPeerSlice, func() bool { return isPeerPausing })
 	s.awaitEvent("jitter_detected")
 	isLeaderPausing, isPeerPausing = false, true
 	s.runFor(1200 * ms)
 	isPeerPausing = false
 	s.runFor(20 * time.Second)
 	s.waitUntil("the lease returns", func() bool { return s.awaitLeaseholder(bob).Host == leader })
+	return leader
+}
 
-	isLeaderPausing = true
+func TestJitterOfAPeerDoesNotHideLaterPacketLoss(t *testing.T) {
+	s := startSlowScript(t)
+	leader := s.overlapJitterOfAPeer(100 * time.Millisecond)
+	s.losePackets(leader, 0.1)
+	s.requireSuccess(s.checkLoadAfterReaction(s.coordinator, 50*time.Millisecond))
+}
+
+func TestBriefJitterOfAPeerDoesNotHideALaterFault(t *testing.T) {
+	s := startSlowScript(t)
+	leader := s.overlapJitterOfAPeer(40 * time.Millisecond)
+	s.pauseRandomly(leader, 15*time.Millisecond, isAlwaysActive)
 	s.runFor(5 * jitterReactionTime)
 	var violation error
 	if s.awaitLeaseholder(bob).Host == leader {

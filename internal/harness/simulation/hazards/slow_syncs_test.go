@@ -1,0 +1,47 @@
+package hazards
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+)
+
+// A client takes two seconds of UNAVAILABLE for a lost majority, and reports its commit as ambiguous.
+func TestFailoverOnSlowDisksIsNoUnavailableGroup(t *testing.T) {
+	for _, syncDelay := range []time.Duration{500 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			s := startSlowScript(t)
+			leader, _, _ := s.getInitialMembers(bob)
+			for _, host := range s.cluster.Hosts {
+				makeDiskFault(syncDelay)(s, host)
+			}
+			s.submitBatch(s.coordinator, makeAdd(alice, 1), makeAdd(bob, 1))
+			s.runFor(400 * time.Millisecond)
+			leader.Crash(simulation.CrashProcess)
+			get := s.submitGets(s.coordinator, 1, 1, bob)[0]
+			s.runFor(20 * time.Second)
+			if get.Response == nil || get.Response.GetError() != nil {
+				t.Fatalf("response=%v after duration=%v, expected a value", get.Response, get.Completed-get.Submitted)
+			}
+		})
+	}
+}
+
+func TestCommitOnSlowDisksSucceedsWithATwofoldTimeout(t *testing.T) {
+	s := startSlowScript(t)
+	for _, host := range s.cluster.Hosts {
+		makeDiskFault(250*time.Millisecond)(s, host)
+	}
+	timeout := 2 * s.runLoad(s.coordinator, 8*time.Second)
+	commit := s.submitTimedCommit(true, timeout, operations{makeAdd(alice, 1), makeAdd(bob, 1)})
+	s.runFor(2 * timeout)
+	requireEqual(s.script, "has_response", commit.Response != nil, true)
+	var violation error
+	if failure := commit.Response.GetError(); failure != nil {
+		violation = fmt.Errorf("error=%v with timeout=%v", failure, timeout)
+	}
+	testcheck.ExpectFailure(t, "Slow disks refuse commits whose timeout would suffice", violation)
+}

@@ -1,0 +1,21 @@
+# Brief jitter of a peer hid any later jitter or packet loss
+
+**Found by** a model that wrote none of the code, testing the [detection of jitter](../../replication/jitter.md).
+
+## Symptom
+
+A node had jitter for 3.5 s, and a peer paused for 1.5 s as that ended. When the node later lost 10% of its packets, it kept its leases,
+and the p99 stayed at 0.6 to 2 s.
+
+## Cause
+
+`measureLoadJitter` took any rise of a replica's report for jitter that the move had carried there, and tolerated twice as much for ten minutes.
+
+## Fix
+
+A move carries at most the jitter that the node had, so the tolerance is capped there. Later jitter of up to about twice that size is still tolerated,
+which is a known issue: the reports do not show whether a rise came with the leases.
+
+## Test
+
+`TestJitterOfAPeerDoesNotHideLaterPacketLoss` failed without the fix. `TestBriefJitterOfAPeerDoesNotHideALaterFault` is the expected failure.
