@@ -87,8 +87,8 @@ type jitterDetector struct {
 	median, upperQuartile time.Duration
 	// loadJitter is the part of the jitter that the latest move has shown to belong to the work. It applies until loadJitterExpiry.
 	loadJitter, loadJitterExpiry time.Duration
-	// upperQuartileAtMove is the most that the move can have carried to a replica.
-	upperQuartileAtMove time.Duration
+	// upperQuartileAtMove is the most that the move can have carried to a replica, and linkUpperQuartileAtMove what the load can explain on the links.
+	upperQuartileAtMove, linkUpperQuartileAtMove time.Duration
 }
 
 // HasJitter reports whether this node's jitter makes it degraded. Any goroutine may call it.
@@ -119,7 +119,12 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 	if t.leaderCount.Load() > 0 || d.isSlow || t.lag.isSlow {
 		d.median = max(d.median, d.shardDelays.median)
 	}
-	limit := t.computeJitterLimit(now)
+	limit := t.computeJitterLimit(now, d.loadJitter)
+	if d.loadJitter > d.linkUpperQuartileAtMove {
+		if linkLimit := t.computeJitterLimit(now, d.linkUpperQuartileAtMove); d.linkMedian > linkLimit {
+			limit = linkLimit
+		}
+	}
 	if d.isSlow {
 		t.measureLoadJitter(now, d.median > limit)
 	}
@@ -129,7 +134,7 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 	}
 	if d.isSlow {
 		d.loadJitter, d.loadJitterExpiry = min(d.median, busyLag), now+loadJitterLifetime
-		d.upperQuartileAtMove = d.upperQuartile
+		d.upperQuartileAtMove, d.linkUpperQuartileAtMove = d.upperQuartile, d.linkUpperQuartile
 		for p := range t.iteratePeers() {
 			p.lag.jitter.reportedAtMove = p.lag.jitter.reported
 		}
@@ -171,7 +176,7 @@ func (t *Tracker) endLinkPeriod() {
 }
 
 // computeJitterLimit compares with the better half of the replicas that could take a lease. Without one, no jitter is excessive.
-func (t *Tracker) computeJitterLimit(now time.Duration) time.Duration {
+func (t *Tracker) computeJitterLimit(now, loadJitter time.Duration) time.Duration {
 	d := &t.lag.jitter
 	var reports, roundTrips []time.Duration
 	for p := range t.iteratePeers() {
@@ -185,7 +190,7 @@ func (t *Tracker) computeJitterLimit(now time.Duration) time.Duration {
 	slices.Sort(reports)
 	reference := reports[(len(reports)-1)/2]
 	if !d.isSlow && now < d.loadJitterExpiry {
-		reference = max(reference, d.loadJitter)
+		reference = max(reference, loadJitter)
 	}
 	limit := max(minJitterMargin, slices.Min(roundTrips)) + t.config.ToleratedStall + lagFactor*reference
 	if d.isSlow {

@@ -13,7 +13,10 @@ and the p99 stayed at 0.6 to 2 s.
 
 ## Fix
 
-A move carries at most the jitter that the node had, so the tolerance is capped there. Later jitter of up to about twice that size is still tolerated,
+A move carries at most the jitter that the node had, so the tolerance is capped there. That alone passed the simulation, and the original script still failed.
+On the links, the tolerance is therefore capped at the jitter that they had. The script then saw the loss detected after about 5 s, and a p99 of 9 ms.
+
+Later pauses of up to about twice the earlier ones are still tolerated,
 which is a known issue: the reports do not show whether a rise came with the leases.
 
 ## Test

@@ -125,11 +125,11 @@ func TestJitterThatFollowsTheLeaseStopsMovingIt(t *testing.T) {
 }
 
 // overlapJitterOfAPeer lets a follower pause just as the jitter of bob's leader ends, and waits until that leads again.
-func (s *slowScript) overlapJitterOfAPeer(maxPeerSlice time.Duration) (leader *simulation.Host) {
+func (s *slowScript) overlapJitterOfAPeer(maxLeaderSlice, maxPeerSlice time.Duration) (leader *simulation.Host) {
 	const ms = time.Millisecond
 	leader, peer, _ := s.getInitialMembers(bob)
 	isLeaderPausing, isPeerPausing := true, false
-	s.pauseRandomly(leader, 15*ms, func() bool { return isLeaderPausing })
+	s.pauseRandomly(leader, maxLeaderSlice, func() bool { return isLeaderPausing })
 	s.pauseRandomly(peer, maxPeerSlice, func() bool { return isPeerPausing })
 	s.awaitEvent("jitter_detected")
 	isLeaderPausing, isPeerPausing = false, true
@@ -141,15 +141,19 @@ func (s *slowScript) overlapJitterOfAPeer(maxPeerSlice time.Duration) (leader *s
 }
 
 func TestJitterOfAPeerDoesNotHideLaterPacketLoss(t *testing.T) {
-	s := startSlowScript(t)
-	leader := s.overlapJitterOfAPeer(100 * time.Millisecond)
-	s.losePackets(leader, 0.1)
-	s.requireSuccess(s.checkLoadAfterReaction(s.coordinator, 50*time.Millisecond))
+	const ms = time.Millisecond
+	for _, maxLeaderSlice := range []time.Duration{15 * ms, 40 * ms, 80 * ms} {
+		t.Run(maxLeaderSlice.String(), func(t *testing.T) {
+			s := startSlowScript(t)
+			s.losePackets(s.overlapJitterOfAPeer(maxLeaderSlice, 100*ms), 0.1)
+			s.requireSuccess(s.checkLoadAfterReaction(s.coordinator, 50*ms))
+		})
+	}
 }
 
 func TestBriefJitterOfAPeerDoesNotHideALaterFault(t *testing.T) {
 	s := startSlowScript(t)
-	leader := s.overlapJitterOfAPeer(40 * time.Millisecond)
+	leader := s.overlapJitterOfAPeer(15*time.Millisecond, 40*time.Millisecond)
 	s.pauseRandomly(leader, 15*time.Millisecond, isAlwaysActive)
 	s.runFor(5 * jitterReactionTime)
 	var violation error
