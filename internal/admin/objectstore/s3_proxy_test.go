@@ -158,19 +158,26 @@ func TestS3UploadFinishesAfterAProxyHasBufferedIt(t *testing.T) {
 	putObject(t, s3test.OpenStore(t, "a", config), "a", strings.Repeat("1", 1<<20), objectstore.Absent)
 }
 
-func TestS3ServerErrorAfterALongUploadIsRepeated(t *testing.T) {
-	server := s3test.StartServer(t)
-	config := server.GetConfig()
-	config.RetryTimeout = 3 * time.Second
-	// The first attempt and its hedge both end after the retry timeout.
-	var attemptCount atomic.Int32
-	server.SetFault(func(response http.ResponseWriter, request *http.Request, backend http.Handler) {
-		copyRequest := bufferRequest(request)
-		if request.Method != http.MethodPut || attemptCount.Add(1) > 2 {
-			backend.ServeHTTP(response, copyRequest())
-		} else if timers.SleepFor(request.Context(), config.RetryTimeout+time.Second) == nil {
-			response.WriteHeader(http.StatusInternalServerError)
-		}
-	})
-	putObject(t, s3test.OpenStore(t, "a", config), "a", strings.Repeat("1", 1<<20), objectstore.Absent)
+func TestS3ErrorAfterALongUploadIsRepeated(t *testing.T) {
+	for name, failRequest := range map[string]func(http.ResponseWriter){
+		"status": func(response http.ResponseWriter) { response.WriteHeader(http.StatusInternalServerError) },
+		"reset":  func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := s3test.StartServer(t)
+			config := server.GetConfig()
+			config.RetryTimeout = 3 * time.Second
+			// The first attempt and its hedge both end after the retry timeout.
+			var attemptCount atomic.Int32
+			server.SetFault(func(response http.ResponseWriter, request *http.Request, backend http.Handler) {
+				copyRequest := bufferRequest(request)
+				if request.Method != http.MethodPut || attemptCount.Add(1) > 2 {
+					backend.ServeHTTP(response, copyRequest())
+				} else if timers.SleepFor(request.Context(), config.RetryTimeout+time.Second) == nil {
+					failRequest(response)
+				}
+			})
+			putObject(t, s3test.OpenStore(t, "a", config), "a", strings.Repeat("1", 1<<20), objectstore.Absent)
+		})
+	}
 }

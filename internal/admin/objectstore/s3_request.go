@@ -24,6 +24,8 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// idleTimeoutsPerRetryTimeout leaves time for further attempts after a silent connection.
 	idleTimeoutsPerRetryTimeout = 3
+	// maxLongFailureCount bounds the repetitions of attempts that each outlast the retry timeout.
+	maxLongFailureCount = 2
 	// A request of up to maxSmallRequestBytes is hedged after smallHedgeDelay, and a larger one after the idle timeout.
 	maxSmallRequestBytes = 256 << 10
 	smallHedgeDelay      = 2 * time.Second
@@ -81,15 +83,17 @@ func (b *bucket) runHedge(ctx context.Context, transferBytes int, runAttempts fu
 	}
 }
 
-// repeatRequest repeats send after transient errors, until retryTimeout has passed since the first attempt or its
-// error status. The library's retries are off: they count attempts instead of time, and do not cover the body of a response.
+// repeatRequest repeats send after transient errors, until retryTimeout has passed since the first attempt. The
+// library's retries are off: they count attempts instead of time, and do not cover the body of a response.
 func (b *bucket) repeatRequest(ctx context.Context, operation string, send func() error) error {
-	startedAt := time.Now()
+	startedAt, longFailureCount := time.Now(), 0
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		sentAt := time.Now()
 		err := send()
-		// The duration of a slow upload is no time in which the store has failed.
-		if delay == minRetryDelay && getStatusCode(err) >= http.StatusBadRequest {
+		// An attempt that outlasts the timeout has moved bytes, so the store was not failing meanwhile.
+		if time.Since(sentAt) >= b.retryTimeout && !errors.Is(err, errTransferTooSlow) && longFailureCount < maxLongFailureCount {
 			startedAt = time.Now()
+			longFailureCount++
 		}
 		mayBeRotated := b.credentialsFile != nil && getErrorCode(err) == "ExpiredToken"
 		switch {
