@@ -11,6 +11,7 @@
 **Test.** `TestCopyDoesNotBringBackADisputeThatEndsDuringItsExchange` fails without the fix. On three processes, the scan after the decision failed before, and succeeded in both runs with the fix.
 
 **Limits.** A page that ends between the two listings, or during the copy's comparison of that page, can still return. That only refuses keys, and another verification ends it.
+A model that tested this fix on four shared cores saw it in 4 of 5 runs, probably because the copy follows the cursor of the deciding pass.
 
 The same report shows why there were so many disputes: one difference turns off the key lists of the whole group. They could apply outside the disputes once
 a pass has covered every key. No replica stores that fact, since each later pass replaces the final verdict, and a wrong guess would delete the last copy of a row.
