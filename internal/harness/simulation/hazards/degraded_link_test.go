@@ -203,3 +203,16 @@ func TestCoordinatorThatOnlyReadsUsesARelay(t *testing.T) {
 		requireEqual(s.script, "is_served", get.Response != nil && get.Response.GetError() == nil, true)
 	}
 }
+
+func TestLeaderDoesNotWaitForAFollowerBehindASlowLink(t *testing.T) {
+	const delay, maxLatency = 200 * time.Millisecond, 50 * time.Millisecond
+	s := startSlowScript(t)
+	leader, follower, _ := s.getInitialMembers(bob)
+	requireEqual(s.script, "follower_zone", follower.Zone, s.rival.Zone)
+	isOnLink := func(id kv.NodeID) bool { return id == leader.GetID() || id == follower.GetID() }
+	s.queueFrames(func(frame *simulation.Frame) bool { return isOnLink(frame.From) && isOnLink(frame.To) },
+		func(*simulation.Frame, time.Duration) time.Duration { return delay })
+	s.requireSuccess(s.checkLoadAfterReaction(s.rival, maxLatency))
+	s.runLoad(s.rival, 10*time.Second) // The shorter round trips expire.
+	testcheck.ExpectFailure(t, "One slow link delays commits that need not cross it", s.checkLoadAfterReaction(s.rival, maxLatency))
+}

@@ -45,3 +45,21 @@ func TestCommitOnSlowDisksSucceedsWithATwofoldTimeout(t *testing.T) {
 	}
 	testcheck.ExpectFailure(t, "Slow disks refuse commits whose timeout would suffice", violation)
 }
+
+// The congestion delay is zero while only one zone lags, but the election needs the slow follower's syncs.
+func TestFailoverBesideOneSlowDiskIsNoUnavailableGroup(t *testing.T) {
+	s := startSlowScript(t)
+	leader, follower, _ := s.getInitialMembers(bob)
+	makeDiskFault(500*time.Millisecond)(s, follower)
+	s.runLoad(s.coordinator, 4*time.Second)
+	leader.Crash(simulation.CrashProcess)
+	get := s.submitGets(s.coordinator, 1, 1, bob)[0]
+	s.runFor(20 * time.Second)
+	requireEqual(s.script, "has_response", get.Response != nil, true)
+	s.submitGet(bob).awaitSuccess() // The two remaining replicas have elected a leader.
+	var violation error
+	if failure := get.Response.GetError(); failure != nil {
+		violation = fmt.Errorf("error=%v after duration=%v, expected a value", failure, get.Completed-get.Submitted)
+	}
+	testcheck.ExpectFailure(t, "A failover beside one slow disk makes commits ambiguous", violation)
+}
