@@ -493,6 +493,7 @@ The [design decisions](../README.md) have their own index.
 - [Tests of the client failed in a stalled process](testing/client-tests-fail-in-a-stalled-process.md)
 - [The test of an interrupted export failed under nohup](testing/export-test-fails-under-nohup.md)
 - [A test of full disks fails in a starved process](testing/full-disk-test-fails-in-a-starved-process.md)
+- [The test of large values sent megabytes in chunks of 256 bytes](testing/large-state-in-tiny-chunks.md)
 - [A test of late responses lost its connection](testing/late-response-test-lost-its-connection.md)
 - [A test of the merge threshold raced with the key filter](testing/merge-threshold-test-races-with-key-filter.md)
 - [The test of an outdated copy hung on a slow disk](testing/outdated-copy-test-hangs-on-a-slow-disk.md)

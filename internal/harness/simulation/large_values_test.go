@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/replication/flowcontrol"
 )
 
 // kindDocument is written only by writeLargeValues, and read only by auditDocuments.
@@ -103,6 +104,11 @@ func TestLargeValueSeedsKeepEveryRow(t *testing.T) {
 		s.config.Settings.CopyBytesPerSecond, s.config.Settings.MaxRangeBytes = 0, 0
 		// A coordinator sends one piece per interval, so with pieces of 400 bytes a value of 1 MiB would pause it for 10 s.
 		s.config.PieceBytes = 0
+		if s.config.SnapshotChunkBytes != 0 {
+			// A state includes the values of its locks, and one chunk is in flight per round trip. With chunks
+			// of 256 bytes and a round trip of 10 ms, two values of 1 MiB would exceed convergenceTimeout.
+			s.config.SnapshotChunkBytes = max(s.config.SnapshotChunkBytes, flowcontrol.MinWindowBytes)
+		}
 		if seed/stride%2 == 0 {
 			// With small chunks or checkpoint intervals, no large row is still buffered in the midst of a stream.
 			s.config.SnapshotChunkBytes, s.config.CheckpointLogBytes, s.config.RetainedLogBytes = 0, 0, 16<<10
