@@ -107,14 +107,16 @@ func (c *controlLoop) respondToLoadReportRequest(from kv.NodeID, request *wire.L
 	if c.node.config.Store.HasLostRows() {
 		report.StoragePressure |= wire.PressureDiskFull
 	}
+	hasDifference := false
 	visitShards(c.node.shards, func(s *shard) {
 		s.host.AddToReport(report)
+		hasDifference = hasDifference || len(s.host.ListDifferingGroups()) > 0
 		report.IsCoordinating = report.IsCoordinating || s.coordinator.HasUnfinishedRequests()
 	}, func() {
 		c.post(func() {
 			c.directoryCache.AddToReport(report)
 			c.taskLoop.Marker.AddToReport(&report.Versions)
-			c.verifier.AddToReport(&report.Versions)
+			c.verifier.AddToReport(&report.Versions, hasDifference)
 			placement.AddStatistics(report, c.node.GetRangeStatistics())
 			c.send(from, wire.Envelope{Body: report})
 		})

@@ -35,8 +35,8 @@
 //     its repair. A pass ends them page by page. If it lacks one of the replicas that differed, it ends only
 //     those that it repairs or the operator decides.
 //   - V10. A copy and its reference take each other's disputes before they compare any row.
-//   - V11. Cluster version 1 has no disputes. So each replica with a difference from that time starts
-//     a pass, and the finalization of the upgrade lasts until those have finished (finalization.go).
+//   - V11. Cluster version 1 has no disputes. So each replica with a difference starts a pass when the version
+//     rises or its node starts, and the finalization of the upgrade lasts until those have finished (finalization.go).
 //
 // # Routes
 //

@@ -11,34 +11,30 @@ import (
 
 // finalization turns the differences that a cluster found without clusterversion.DisputedRows into disputes (V11).
 type finalization struct {
-	// hasRunWithoutDisputes is set if this run of the node began before that gate.
-	hasRunWithoutDisputes bool
-	hasStarted            bool
+	hasStarted bool
 	// pendingHostCount hosts have yet to add to pendingGroups, which get one pass each.
 	pendingHostCount int
 	pendingGroups    []kv.GroupID
 }
 
 // AddToReport lowers the version of the replicas while one may serve a row that is known to differ, so the finalization does not end.
-func (v *Verifier) AddToReport(report *wire.VersionReport) {
+// hasDifference tells whether a replica of this node has a difference.
+func (v *Verifier) AddToReport(report *wire.VersionReport, hasDifference bool) {
 	f := &v.finalization
-	if len(f.pendingGroups) > 0 || f.hasRunWithoutDisputes && (!f.hasStarted || f.pendingHostCount > 0) {
+	if len(f.pendingGroups) > 0 || hasDifference && (!f.hasStarted || f.pendingHostCount > 0) {
 		report.AddReplica(clusterversion.Version(clusterversion.DisputedRows) - 1)
 	}
 }
 
-// startFinalizationIfDue runs once. After a restart, a difference without any dispute may be that of an interrupted finalization.
+// startFinalizationIfDue runs once per run of the node. A restart may have interrupted a pass, so even a group with disputes may lack some.
 func (v *Verifier) startFinalizationIfDue() {
 	f := &v.finalization
 	if f.hasStarted || !v.recordsDisputes() {
 		return
 	}
 	f.hasStarted, f.pendingHostCount = true, v.loop.HostCount
-	hasRunWithoutDisputes := f.hasRunWithoutDisputes
 	v.loop.PostToHosts(func(host *replica.Host) {
-		groups := slices.DeleteFunc(host.ListDifferingGroups(), func(group kv.GroupID) bool {
-			return !hasRunWithoutDisputes && !host.GetDisputes(group).IsEmpty()
-		})
+		groups := host.ListDifferingGroups()
 		v.loop.Post(func() {
 			f.pendingGroups = append(f.pendingGroups, groups...)
 			f.pendingHostCount--

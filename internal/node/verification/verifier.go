@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -65,7 +64,6 @@ func NewVerifier(loop *control.Loop, cache *control.DirectoryCache, leadsSystemG
 	return &Verifier{
 		loop: loop, cache: cache, leadsSystemGroup: leadsSystemGroup,
 		responder: responder{loop: loop, cache: cache, waitForCopy: waitForCopy}, background: background{maxPause: cmp.Or(maxPause, math.MaxInt64)},
-		finalization: finalization{hasRunWithoutDisputes: !loop.Version.HasGate(clusterversion.DisputedRows)},
 	}
 }
 

@@ -1,7 +1,9 @@
 package hazards
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -260,6 +262,43 @@ func TestFinalizationLastsUntilTheUnresolvedRowsAreRefused(t *testing.T) {
 	s.finalizeUpgrade()
 	s.submitGet(bobSavings).requireDispute(bobSavings)
 	s.requireVerification(savingsSpan, verification.KeepRows, 1, 0)
+}
+
+func TestFinalizationOutlastsARestartAfterItsFirstDispute(t *testing.T) {
+	const lastKey = "bob/z"
+	s := startScriptWithNextRelease(t, simulation.Config{InitialVersion: clusterversion.Initial, Settings: directory.Settings{HistoryRetention: time.Hour}})
+	s.commitBatch(makePuts("bob/t", 100, strings.Repeat("1", 4<<10))...) // These rows separate the two keys by several pages.
+	createdAt := s.commitBatch(makePut(bobSavings, "0"), makePut(lastKey, "0"))
+	s.waitUntilConverged()
+	leader := s.awaitLeaseholder(bob).Host
+	replaceValues := func() {
+		replaceSavingsValue(leader, createdAt)
+		leader.EditStore(func(session *mvcc.Session) {
+			session.Put([]byte(lastKey), kv.Version{Timestamp: createdAt, Exists: true, Value: []byte("999")})
+		})
+	}
+	replaceValues()
+	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 2)
+
+	members := s.listMembersOfBob()
+	s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
+	s.waitUntil("each member has a dispute", func() bool {
+		return !slices.ContainsFunc(members, func(host *simulation.Host) bool {
+			return host.ScanMetadata([]byte("disputes/"), func(_, _ []byte) error { return errors.New("found") }) == nil
+		})
+	})
+	held := s.holdMessages(verificationMessages)
+	s.restartMembersOfBob()
+	s.runFor(detectionPeriod)
+	replaceValues() // The replay of the log has overwritten the injected values.
+	s.submitGet(bobSavings).requireDispute(bobSavings)
+	s.submitGet(lastKey).awaitSuccess()
+	s.requireUpgradeState(stateFinalizing, s.cluster.GetNextVersion())
+
+	held.releaseMessages()
+	s.finalizeUpgrade()
+	s.submitGet(lastKey).requireDispute(lastKey)
+	s.requireVerification(kv.MakePrefixSpan([]byte(bob)), verification.KeepRows, 2, 0)
 }
 
 func TestMoreUnresolvedRowsThanDisputesAreAllRefusedUntilTheDecision(t *testing.T) {
