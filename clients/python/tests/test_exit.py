@@ -84,6 +84,56 @@ joined_thread.start()
 atexit.register(id, Reporter())
 """
 
+PROGRAM_WITH_NEW_AND_CLOSED_CLIENTS = """
+import atexit, socket, threading, time
+import parakv
+silent_server = socket.create_server(("127.0.0.1", 0))
+endpoints = [f"127.0.0.1:{silent_server.getsockname()[1]}"]
+closed_client = parakv.Client(endpoints)
+closed_client.close()
+is_exiting, is_starting, outcomes = threading.Event(), threading.Event(), []
+
+def record_outcome(call):
+    is_exiting.wait()
+    try:
+        outcomes.append(type(call()).__name__)
+    except Exception as error:
+        outcomes.append(type(error).__name__)
+
+class Reporter:
+    def __del__(self):
+        is_exiting.set()
+        time.sleep(0.5)
+        print(outcomes)
+
+for call in [lambda: parakv.Client(endpoints), lambda: closed_client.get_rows(["key"])]:
+    threading.Thread(target=record_outcome, args=(call,), daemon=True).start()
+atexit.register(id, Reporter())
+
+# The exit begins while a constructor starts its worker.
+def start_thread_late(thread, start_thread=threading.Thread.start):
+    if thread.name == "parakv-worker":
+        is_starting.set()
+        time.sleep(0.2)
+    start_thread(thread)
+
+threading.Thread.start = start_thread_late
+threading.Thread(target=parakv.Client, args=(endpoints,), daemon=True).start()
+is_starting.wait()
+"""
+
+# From Python 3.13, multiprocessing clears the handlers in each forked process.
+PROGRAM_WITH_CLEARED_HANDLERS = """
+import atexit, socket, threading
+import parakv
+silent_server = socket.create_server(("127.0.0.1", 0))
+endpoints = [f"127.0.0.1:{silent_server.getsockname()[1]}"]
+atexit._clear()
+thread = threading.Thread(target=lambda: parakv.Client(endpoints).close(), daemon=True)
+thread.start()
+thread.join()
+"""
+
 
 class ExitTest(unittest.TestCase):
     def test_open_client_serves_exit_handlers_and_does_not_delay_the_exit(self) -> None:
@@ -100,3 +150,11 @@ class ExitTest(unittest.TestCase):
         result = subprocess.run(command, capture_output=True, text=True, timeout=120, env=environment, check=False)
         self.assertEqual(result.stderr[-1000:], "")
         self.assertEqual((result.returncode, result.stdout), (0, "TransportError\nClientClosedError\n"))
+
+    def test_exit_blocks_daemon_threads_with_new_or_closed_clients(self) -> None:
+        command = [sys.executable, "-c", PROGRAM_WITH_NEW_AND_CLOSED_CLIENTS]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+        self.assertEqual((result.returncode, result.stdout, result.stderr[-1000:]), (0, "[]\n", ""))
+
+    def test_clearing_exit_handlers_blocks_no_new_client(self) -> None:
+        subprocess.run([sys.executable, "-c", PROGRAM_WITH_CLEARED_HANDLERS], timeout=120, check=True)

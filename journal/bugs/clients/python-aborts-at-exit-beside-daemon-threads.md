@@ -10,3 +10,19 @@
 The exiting thread gets `ClientClosedError`, so a finalizer cannot hang. The worker also ignores commits that start during the exit, for which it waited 2 s.
 
 **Test.** `test_exit_raises_no_error_in_daemon_threads_and_blocks_no_handler_or_finalizer` failed without it. The finder's script had no abort in 36 processes, nor in 120 further ones with 8 and 32 threads, whose longest run took 0.8 s.
+
+## New and closed clients
+
+**Found by** a model that wrote none of the code, testing that fix. With one client per call, 9 of 292 processes died of SIGSEGV.
+
+**Cause.** Only open clients observed the exit. A later client started its worker during finalization, and a closed one still raised errors.
+A client also counted as open before its worker had started, so `join` could raise and leave the other clients open.
+
+**Fix.** The exit now applies to all clients, and waits up to 2 s for constructors that are starting a worker. This needs the main thread to have ended,
+because `atexit._clear()`, which newer versions of `multiprocessing` call after a fork, also runs the finalizer.
+
+**Test.** `test_exit_blocks_daemon_threads_with_new_or_closed_clients` failed without it. The finder's script then had no crash in 370 processes with one client per call.
+
+**What remains.** With `atexit.register(client.close)` and daemon threads that print the error, 12 of 100 processes still aborted on a loaded machine, against the finder's 3 of 40.
+Those errors are raised before the last handler, as `close()` promises, and a handler may join such a thread, so the client cannot block it.
+The abort is CPython's: without the client, 57 of 60 processes aborted whose daemon threads raised an error just before the exit. A deterministic test would only test the interpreter.

@@ -56,8 +56,15 @@ class NodePool:
         self._selection_counter = itertools.count()
         self._commits: set[_Commit] = set()
         self._is_closed = False
-        _open_pools.add(self)
-        self._worker.thread.start()
+        try:
+            # Either _PoolCloser waits for this pool, or this thread observes the exit and starts no worker.
+            _starting_pools.add(self)
+            if not self._worker.is_daemon_thread_at_exit():
+                self._worker.thread.start()
+                _open_pools.add(self)
+        finally:
+            _starting_pools.discard(self)
+        self._worker.block_daemon_thread_at_exit()
 
     def check_open(self) -> None:
         if self._is_closed:
@@ -172,6 +179,7 @@ class NodePool:
         endpoint.replacement_delay_seconds = min(delay_seconds, _MAX_REPLACEMENT_DELAY_SECONDS)
 
 
+_starting_pools: set[NodePool] = set()
 _open_pools: set[NodePool] = set()
 
 
@@ -179,6 +187,12 @@ class _PoolCloser:
     """The interpreter later stops daemon threads wherever they are, and can crash if one starts meanwhile."""
 
     def __del__(self) -> None:
+        # The main thread is alive if atexit was only cleared, as multiprocessing does after a fork.
+        if not threading.main_thread().is_alive():
+            Worker.exiting_thread_id = threading.get_ident()
+            deadline = time.monotonic() + _CLOSE_TIMEOUT_SECONDS
+            while _starting_pools and time.monotonic() < deadline:
+                time.sleep(0.001)
         for pool in _open_pools.copy():
             pool.close_at_exit()
 

@@ -16,13 +16,15 @@ class Worker:
     The thread's frame also keeps those objects alive, so the interpreter's exit runs none of their finalizers.
     """
 
+    # The thread that finalizes the interpreter, once the last atexit handler has returned.
+    # The value on the class applies to the workers of closed and new clients.
+    exiting_thread_id: int | None = None
+
     def __init__(self, run_tick: Callable[[], None]) -> None:
         self._run_tick = run_tick
         self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._tick_time = 0.0
         self._is_stopped = False
-        # The thread that finalizes the interpreter, once the last atexit handler has returned.
-        self.exiting_thread_id: int | None = None
         self.thread = threading.Thread(target=self._run_tasks, name="parakv-worker", daemon=True)
 
     def submit_task(self, task: Callable[[], None]) -> bool:
@@ -39,8 +41,11 @@ class Worker:
 
         The thread would report the error of its call. If it is stopped with the lock of stderr, the process aborts.
         """
-        if self.exiting_thread_id not in (None, threading.get_ident()) and threading.current_thread().daemon:
+        if self.is_daemon_thread_at_exit():
             threading.Event().wait()
+
+    def is_daemon_thread_at_exit(self) -> bool:
+        return self.exiting_thread_id not in (None, threading.get_ident()) and threading.current_thread().daemon
 
     def _run_tasks(self) -> None:
         while not self._is_stopped:
