@@ -1,7 +1,7 @@
 # What stands between the p99 and its target
 
 The target is one round trip plus a few milliseconds at 50,000 transfers/s, and it is missed on disk. This entry has the measurements that
-bound the rest, and the own gain of each design that was proposed for it. [docs/benchmarks.md](../../docs/benchmarks.md#the-main-job) has the final figures.
+bound the rest, and the own gain of each design that was proposed for it. [A later entry](the-tail-after-v0.2.0.md#earlier-figures) has the final figures.
 
 ## Where the p99 goes
 
