@@ -9,6 +9,8 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 | Planned lease moves | 1 regression: a move lost its vote beside a stopped zone | 1.16 million calls under 517 faults and 30,000 moves, partly with mixed releases |
 | Stalls, jitter and slow links | 8, all in availability: two regressions, four incomplete fixes, and two older bugs of slow disks | 443,000 calls under 91 faults, apart from one of those older bugs |
 | Cluster version 2, packed entries, flushes and merges | 1 older bug: the time of an abandonment can precede its lost commits | 984,000 calls under 548 faults, with power losses and rollbacks |
+| The fixes of finalizations, promotions, Python and S3 | 5, of which one answered wrongly: a crash during the finalization served a differing row | |
+| The fixes of lease moves, relays and slow disks | 2 older bugs, with a slow disk and a slow link | |
 
 ## Changed tests
 
@@ -22,6 +24,7 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 | `TestCutoffOfTheEarlierReleaseKeepsRestoredRows` | It checks only when the refusal applies | Narrower |
 | The comparison of steady periods with the Raft library | It omits the flush and the early election of a lease transfer | Narrower |
 | The latency of a lease move | ccfaab2d replaced the cases of one group and of clients on the predecessor with a pausing predecessor, whose bound is 4 R | Narrower |
+| `TestLargeValueSeedsKeepEveryRow` | The test was wrong: chunks of 256 bytes, which no node sends, took 62 s in one seed. It still catches the lost rows | Its chunks have 4 KiB or more |
 
 ## Leads without a reproduction or a fix
 

@@ -27,8 +27,6 @@ func newHTTPClient(idleTimeout time.Duration) *http.Client {
 			Proxy:               http.ProxyFromEnvironment,
 			MaxIdleConnsPerHost: maxIdleConnectionCount,
 			IdleConnTimeout:     idleTimeout / 2,
-			// A refusal then arrives before a large body is sent, and is not lost in a connection reset.
-			ExpectContinueTimeout: time.Second,
 			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 				connection, err := dialer.DialContext(ctx, network, address)
 				if err != nil {

@@ -181,3 +181,22 @@ func TestS3ErrorAfterALongUploadIsRepeated(t *testing.T) {
 		})
 	}
 }
+
+func TestS3UploadFinishesAfterALateInterimResponse(t *testing.T) {
+	server := s3test.StartServer(t)
+	config := server.GetConfig()
+	config.RetryTimeout = 3 * time.Second
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, backend http.Handler) {
+		if request.Method != http.MethodPut {
+			backend.ServeHTTP(response, request)
+			return
+		}
+		// The socket takes the body meanwhile. The first read then answers any Expect header.
+		time.Sleep(300 * time.Millisecond)
+		copyRequest := bufferRequest(request)
+		if timers.SleepFor(request.Context(), config.RetryTimeout) == nil {
+			backend.ServeHTTP(response, copyRequest())
+		}
+	})
+	putObject(t, s3test.OpenStore(t, "a", config), "a", strings.Repeat("1", 2<<20), objectstore.Absent)
+}
