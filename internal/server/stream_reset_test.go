@@ -3,19 +3,16 @@ package server_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
-	"strings"
+	"strconv"
 	"sync"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 // nginx counts a reset before the response headers as a failure of the node.
@@ -24,20 +21,19 @@ func TestExpiredCallEndsWithAStatusInsteadOfAReset(t *testing.T) {
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	defer transport.CloseIdleConnections()
 	// The handler's status races with gRPC's timer.
-	var violation error
-	for deadline := time.Now().Add(conditionTimeout); violation == nil && time.Now().Before(deadline); {
+	for range 200 {
 		body, bodyWriter := io.Pipe()
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+sharedCluster.Endpoints[0]+parakvv1.KeyValue_Get_FullMethodName, body)
 		requireNoError(t, err)
 		request.Header = http.Header{"Content-Type": {"application/grpc"}, "Grpc-Timeout": {"10m"}}
-		if response, err := transport.RoundTrip(request); err == nil {
-			response.Body.Close()
-		} else if strings.Contains(err.Error(), "CANCEL") {
-			violation = err
-		}
+		response, err := transport.RoundTrip(request)
+		requireNoError(t, err)
+		response.Body.Close()
 		bodyWriter.Close()
+		if status := response.Header.Get("Grpc-Status"); status != strconv.Itoa(int(codes.DeadlineExceeded)) {
+			t.Fatalf("grpc_status=%q, expected DEADLINE_EXCEEDED", status)
+		}
 	}
-	testcheck.ExpectFailure(t, "Expired calls make nginx mark healthy nodes as down", violation)
 }
 
 type recordingSocket struct {
@@ -67,9 +63,7 @@ func TestNoResetFollowsTheStatusOfTransact(t *testing.T) {
 	requireNoError(t, getError(node.GetCluster(t.Context(), &parakvv1.GetClusterRequest{})))
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
-	var violation error
 	if resetFrame := []byte{0, 0, 4, 3, 0, 0, 0, 0, 1, 0, 0, 0, 0}; bytes.Contains(socket.input, resetFrame) {
-		violation = errors.New("stream_id=1 ended with RST_STREAM and NO_ERROR")
+		t.Fatal("stream_id=1 ended with RST_STREAM and NO_ERROR")
 	}
-	testcheck.ExpectFailure(t, "HAProxy replaces the status of `Transact` with `CANCELLED`", violation)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
 
+	"github.com/lemonfield-pay/parakv/internal/network/poller"
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
@@ -26,6 +27,7 @@ type grpcConnection struct {
 	callCount      atomic.Int64
 	// output belongs to gRPC's writer.
 	output        frameScanner
+	resets        resetFilter
 	remoteAddress string
 	// activity is shared by the unary and Transact calls. Each Multiplex stream has its own.
 	activity coordinator.Connection
@@ -94,6 +96,7 @@ func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
 		input = buffer[:byteCount]
 	}
 	part := c.input.scanPart(input[:min(len(input), len(buffer))])
+	c.resets.observeInput(part)
 	switch part.frameType {
 	case http2HeadersType:
 		c.openedStreamID = part.streamID
@@ -111,14 +114,18 @@ func (c *grpcConnection) Read(buffer []byte) (byteCount int, err error) {
 }
 
 func (c *grpcConnection) Write(output []byte) (int, error) {
-	for remaining := output; len(remaining) > 0; {
+	filtered := c.resets.filterOutput(output, poller.ReadClock())
+	for remaining := filtered; len(remaining) > 0; {
 		part := c.output.scanPart(remaining)
-		if part.frameType == http2ResetType || (part.frameType == http2HeadersType && part.flags&http2EndStreamFlag != 0) {
+		if part.frameType == http2ResetType || part.isEndOfStream() {
 			c.endStream(part.streamID)
 		}
 		remaining = remaining[part.byteCount:]
 	}
-	return c.Conn.Write(output)
+	if _, err := c.Conn.Write(filtered); err != nil {
+		return 0, err
+	}
+	return len(output), nil
 }
 
 // trackCall must run on gRPC's reader, as a tap handler does. It returns the context of the call.

@@ -3,7 +3,6 @@ package frontend
 import (
 	"bufio"
 	"bytes"
-	"encoding/binary"
 	"io"
 	"net"
 	"slices"
@@ -24,11 +23,6 @@ func (s *scriptedSocket) Read(buffer []byte) (int, error) {
 }
 
 func (*scriptedSocket) Write(output []byte) (int, error) { return len(output), nil }
-
-func encodeHTTP2Frame(frameType, flags byte, streamID uint32, payload []byte) []byte {
-	length := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))[1:]
-	return slices.Concat(length, binary.BigEndian.AppendUint32([]byte{frameType, flags}, streamID), payload)
-}
 
 func FuzzConnectionCountsTheInputOfOpenStreams(f *testing.F) {
 	for _, maxReadBytes := range []uint16{0, 3, 9, 50000} {

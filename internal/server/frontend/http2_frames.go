@@ -1,18 +1,24 @@
 package frontend
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // The framing of HTTP/2. A header has a length of 3 bytes, a type, flags and a stream ID.
 const (
-	http2PrefaceBytes = 24
-	http2HeaderBytes  = 9
+	http2PrefaceBytes      = 24
+	http2HeaderBytes       = 9
+	http2ResetPayloadBytes = 4
 
-	http2DataType    = 0
-	http2HeadersType = 1
-	http2ResetType   = 3
+	http2DataType         = 0
+	http2HeadersType      = 1
+	http2ResetType        = 3
+	http2ContinuationType = 9
 
-	http2EndStreamFlag = 0x1
-	http2PaddedFlag    = 0x8
+	http2EndStreamFlag  = 0x1
+	http2EndHeadersFlag = 0x4
+	http2PaddedFlag     = 0x8
 )
 
 // framePart is consecutive bytes of one HTTP/2 frame.
@@ -23,6 +29,21 @@ type framePart struct {
 	byteCount        int
 	// The sum of dataBytes over the parts of a DATA frame is its payload without padding.
 	dataBytes int
+}
+
+func (p framePart) isEndOfStream() bool {
+	return (p.frameType == http2DataType || p.frameType == http2HeadersType) && p.flags&http2EndStreamFlag != 0
+}
+
+// decodeFrameHeader takes at least http2HeaderBytes.
+func decodeFrameHeader(header []byte) (frame framePart, payloadBytes int) {
+	frame = framePart{frameType: header[3], flags: header[4], streamID: binary.BigEndian.Uint32(header[5:]) &^ (1 << 31)}
+	return frame, int(binary.BigEndian.Uint32(header) >> 8)
+}
+
+func encodeHTTP2Frame(frameType, flags byte, streamID uint32, payload []byte) []byte {
+	length := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))[1:]
+	return slices.Concat(length, binary.BigEndian.AppendUint32([]byte{frameType, flags}, streamID), payload)
 }
 
 // frameScanner follows the frames of one direction of an HTTP/2 connection, without buffering them.
@@ -55,8 +76,8 @@ func (s *frameScanner) scanPart(input []byte) framePart {
 func (s *frameScanner) scanHeader(input []byte) (part framePart) {
 	byteCount := copy(s.header[s.headerBytes:], input)
 	if s.headerBytes += byteCount; s.headerBytes == http2HeaderBytes {
-		part = framePart{frameType: s.header[3], flags: s.header[4], streamID: binary.BigEndian.Uint32(s.header[5:]) &^ (1 << 31)}
-		s.frame, s.headerBytes, s.remainingBytes = part, 0, int(binary.BigEndian.Uint32(s.header[:])>>8)
+		part, s.remainingBytes = decodeFrameHeader(s.header[:])
+		s.frame, s.headerBytes = part, 0
 		s.isPadLengthNext = part.frameType == http2DataType && part.flags&http2PaddedFlag != 0
 	}
 	part.byteCount = byteCount

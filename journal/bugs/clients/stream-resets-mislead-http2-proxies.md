@@ -1,6 +1,6 @@
-# Stream resets mislead nginx and HAProxy
+# Stream resets misled nginx and HAProxy
 
-**Found by** a model that wrote none of the code, testing the clients, and confirmed by another. Both faults are open.
+**Found by** a model that wrote none of the code, testing the clients, and confirmed by another.
 
 | Proxy | Symptom, with Python's grpcio | Cause |
 |---|---|---|
@@ -11,6 +11,18 @@ Neither gives a wrong definite answer. With `max_fails=0`, nginx served all 300 
 
 **Attempt.** grpc-go has no setting for either reset. A build that removed the second from the connection's output delivered all 200 statuses. It was not kept:
 that reset is what stops a client's upload to an ended call and frees its stream, and only one library was tried without it.
-Replacing the first with a status was not tried. It means inserting headers beside gRPC's own HPACK state.
 
-**Tests.** `TestExpiredCallEndsWithAStatusInsteadOfAReset` and `TestNoResetFollowsTheStatusOfTransact` show the two resets, as expected failures. They run no proxy.
+**Fix.** `resetFilter` rewrites the connection's output. The reset of an expired call without response headers becomes the status `DEADLINE_EXCEEDED`, whose header block has only
+literals, so gRPC's HPACK table stays valid. The reset after a status waits for 1 s, and is omitted if the client has closed the stream by then, as gRPC libraries do at once.
+It leaves with the next output, so the connection still has one writer.
+
+**Tests.** `TestExpiredCallEndsWithAStatusInsteadOfAReset` and `TestNoResetFollowsTheStatusOfTransact` failed without it. A fuzz test splits the output at every offset.
+
+| With real proxies and grpcio | v0.2.0 | Fixed |
+|---|---|---|
+| Gets through nginx after expired calls, with and without `keepalive` | 0 of 300 | 300 of 300 |
+| Right statuses of an open `Transact` through HAProxy | 0 of 200 | 200 of 200 |
+
+**Costs and limits.** A client that ignores a status can upload its stream's window for 1 s longer, which the node discards. Each gRPC call has one more map entry; the direct stream has none.
+A call that expires after its response headers still gets a reset, because its last message may be incomplete. If a peer lowers its header table size, and an expiry is the
+next response, that block lacks the size update. nginx accepts that; a strict decoder would close the connection.
