@@ -360,7 +360,9 @@ The [design decisions](../README.md) have their own index.
 - [A slow upload never committed](clients/slow-upload-never-commits.md)
 - [Small calls timed out behind an upload if no connection was free](clients/small-calls-time-out-behind-an-upload.md)
 - [Steps behind a lock wait counted as a slow client](clients/steps-behind-a-lock-wait-count-as-a-slow-client.md)
-- [Stream resets mislead nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)
+- [Python committed twice after an error in a signal handler](clients/python-commits-twice-after-a-handler-error.md)
+- [Python with TLS stayed slow behind a name with silent addresses](clients/python-retries-silent-addresses.md)
+- [Stream resets misled nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)
 - [`parakvtest`, `dev` and `demo` left run records behind](clients/temporary-clusters-leave-run-records.md)
 - [TypeScript and Python committed after a refused step](clients/transaction-commits-after-a-refused-step.md)
 - [A burst made TypeScript commits ambiguous without a fault](clients/typescript-burst-makes-commits-ambiguous.md)

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, cast
 
+import host_names
 import interrupts
 
 import parakv
@@ -235,10 +236,15 @@ def run_request(client: parakv.Client, request: Message) -> Message:
             interrupts.run_until_alarm(lambda: client.commit_batch(iterate_operations(request)), seconds)
         case "interrupt_at_each_point":
             interrupts.check_interrupt_at_each_point(client, decode_keys(request)[0])
+        case "client_error_at_each_point":
+            interrupts.check_client_error_at_each_point(client, decode_keys(request)[0])
         case "close_at_each_point":
             interrupts.check_close_at_each_point(create_client, decode_keys(request)[0])
         case "finalize_feed_at_each_point":
             interrupts.check_feed_finalizer_at_each_point(client, decode_keys(request)[0])
+        case "pass_silent_addresses":
+            port = int(json.loads(sys.argv[1])["endpoints"][0].rpartition(":")[2])
+            host_names.check_silent_addresses_are_tried_once(create_client, port)
         case "trace_calling_thread":
             interrupts.check_grpcio_stays_off_the_calling_thread(client, decode_keys(request)[0])
         case _:

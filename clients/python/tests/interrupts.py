@@ -8,6 +8,7 @@ from contextlib import suppress
 from types import FrameType
 
 import parakv
+from parakv._errors import convert_status
 
 
 def run_calls(client: parakv.Client, key: bytes) -> None:
@@ -64,6 +65,37 @@ def check_interrupt_at_each_point(client: parakv.Client, key: bytes) -> None:
             if not run_with_handler(call, event_index, raise_interrupt):
                 break
             client.get_rows([key])
+
+
+def check_client_error_at_each_point(client: parakv.Client, key: bytes) -> None:
+    """A handler's error neither repeats a commit nor passes as its result."""
+    operation = parakv.add(key, 1, create_if_absent=True)
+    client.commit_batch([parakv.put(key, "0")])
+    expected_balance = 0
+    errors = [convert_status("ABORTED", "handler"), convert_status("UNAVAILABLE", "handler")]
+
+    def raise_error() -> None:
+        errors.reverse()
+        raise errors[0].with_traceback(None)
+
+    for call in (
+        lambda: client.commit_batch([operation]),
+        lambda: client.run_transaction(lambda transaction: transaction.add_operations(operation)),
+    ):
+        for event_index in itertools.count():
+            has_run_handler = True
+            try:
+                has_run_handler = run_with_handler(call, event_index, raise_error)
+                expected_balance += 1
+            except parakv.AmbiguousCommitError as error:
+                expected_balance += client.get_outcome(error.transaction_id) is not None
+            except parakv.RequestError as error:
+                if error is not errors[0]:
+                    raise
+            if (balance := int(client.get_rows([key])[0].value)) != expected_balance:
+                raise AssertionError(f"{balance=} at {event_index=}, expected {expected_balance}")
+            if not has_run_handler:
+                break
 
 
 def check_close_at_each_point(create_client: Callable[[], parakv.Client], key: bytes) -> None:

@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -107,6 +108,15 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 		scan := request{Call: "scan_with_profile", Start: e.prefix, End: e.prefix + "z"}
 		e.checkEqual("the scan", e.runRequest(e.subject.startDriver(e, config), scan).Rows, rows)
 	}
+	cases["silentAddressesOfAHostName"] = func(e environment) {
+		e.requireLanguage("python")
+		if runtime.GOOS != "linux" {
+			e.Skip("the case needs the loopback addresses 127.0.0.2 and 127.0.0.3")
+		}
+		config, _ := e.startServer(serverIdentity{role: node, address: "localhost"}, callTimeout)
+		config.Endpoints[0] = strings.Replace(config.Endpoints[0], address, "localhost", 1)
+		e.runRequest(e.subject.startDriver(e, config), request{Call: "pass_silent_addresses"})
+	}
 	cases["expiresWhileConnected"] = func(e environment) {
 		config, _ := e.startServer(serverIdentity{role: node, address: address, lifetime: 4 * time.Second}, 2*time.Second)
 		// On a busy machine, the certificate may expire first.
@@ -176,11 +186,19 @@ func (e environment) startServer(identity serverIdentity, timeout time.Duration)
 	}
 	var handshakeCount atomic.Int64
 	notAfter := time.Now().Add(cmp.Or(identity.lifetime, time.Hour))
+	var names []string
+	var addresses []net.IP
+	if address := net.ParseIP(identity.address); address != nil {
+		addresses = append(addresses, address)
+	} else {
+		names = append(names, identity.address)
+	}
 	var certificates []*tls.Certificate
 	for index := range identity.otherNodeCount + 1 {
 		certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+			DNSNames:     names,
 			SerialNumber: big.NewInt(serverSerial + index), Subject: pkix.Name{CommonName: "server", OrganizationalUnit: []string{identity.role}},
-			NotBefore: authority.Certificate.NotBefore, NotAfter: notAfter, IPAddresses: []net.IP{net.ParseIP(identity.address)},
+			NotBefore: authority.Certificate.NotBefore, NotAfter: notAfter, IPAddresses: addresses,
 		}, authority.Certificate, key.Public(), key)
 		checkNoError(e, err)
 		certificates = append(certificates, &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key})

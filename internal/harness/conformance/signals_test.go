@@ -15,7 +15,7 @@ func TestPythonClientSurvivesSignalHandlers(t *testing.T) {
 		t.Skip("the flag -driver is not set; .ci/tests/clients-test.sh sets it")
 	}
 	cases := map[string]conformanceCase{"readAfterInterrupt": checkReadAfterInterruptIsFinal}
-	for _, call := range []string{"interrupt_at_each_point", "close_at_each_point", "finalize_feed_at_each_point", "trace_calling_thread"} {
+	for _, call := range []string{"interrupt_at_each_point", "client_error_at_each_point", "close_at_each_point", "finalize_feed_at_each_point", "trace_calling_thread"} {
 		cases[call] = func(e environment) {
 			e.requireLanguage("python")
 			e.runRequest(e.connectDirectly(), request{Call: call, Keys: []binary{e.prefix}})

@@ -4,7 +4,7 @@ import time
 
 from google.protobuf.message import Message
 
-from parakv._errors import LimitExceededError
+from parakv._errors import LimitExceededError, RequestError
 from parakv.v1 import key_value_pb2 as api
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -22,6 +22,13 @@ class CallLimits:
         self.silence_seconds = SILENCE_TIMEOUT_SECONDS
         # The time that the latest request may need for its upload.
         self.upload_seconds = 0.0
+        # The ID of the attempt that may have committed.
+        self.commit_id = b""
+
+    def set_origin(self, error: RequestError) -> RequestError:
+        """Mark error as this call's. Only such an error is retried, or proves that a commit has failed."""
+        error.origin = self
+        return error
 
     def get_remaining_seconds(self) -> float:
         return self.deadline - time.monotonic()
@@ -32,7 +39,8 @@ class CallLimits:
         if len(data) > MAX_MESSAGE_BYTES:
             limit = api.ExceededLimit(name="max_message_bytes", limit=MAX_MESSAGE_BYTES, actual=len(data))
             text = f"{limit.name}={limit.limit} exceeded: actual={limit.actual}"
-            raise LimitExceededError(api.Error(reason=api.ERROR_REASON_LIMIT_EXCEEDED, limit=limit, message=text))
+            detail = api.Error(reason=api.ERROR_REASON_LIMIT_EXCEEDED, limit=limit, message=text)
+            raise self.set_origin(LimitExceededError(detail))
         # The other half of the remaining time is for another node.
         self.upload_seconds = min(len(data) * _UPLOAD_SECONDS_PER_BYTE, self.get_remaining_seconds() / 2)
         return data

@@ -36,16 +36,20 @@ def read_changes(pool: NodePool, request: api.ReadChangesRequest) -> Generator[C
     while True:
         # The timeout grows, so that a large response eventually arrives over a slow link.
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS * min(failure_count + 1, _MAX_TIMEOUT_FACTOR)
+        binding_limits = CallLimits(timeout_seconds)
         try:
             with (
                 pool.open_stream_connection() as node,
                 closing(_read_stream(node, request, limits, timeout_seconds)) as events,
             ):
+                node.bind_cluster(binding_limits)
                 for event in events:
                     if event.timestamp > request.after_timestamp:
                         request.after_timestamp, failure_count = event.timestamp, 0
                     yield event
         except RETRYABLE_ERRORS as error:
+            if error.origin not in (limits, binding_limits):
+                raise
             if failure_count > 0:
                 yield ChangeEvent(request.after_timestamp, [], stall_cause=str(error))
             failure_count += 1
@@ -58,7 +62,6 @@ def _read_stream(
     node: NodeConnection, request: api.ReadChangesRequest, limits: CallLimits, timeout_seconds: float
 ) -> Generator[ChangeEvent, None, None]:
     """Yield the events of one stream. It has its own timeout, because a gRPC proxy may send the probes elsewhere."""
-    node.bind_cluster(CallLimits(timeout_seconds))
     requests = iter([limits.encode_request(request)])
     path = "/parakv.v1.ChangeFeed/ReadChanges"
     changes: list[api.Change] = []

@@ -13,7 +13,7 @@ import grpc
 
 from parakv._call_limits import MAX_MESSAGE_BYTES, CallLimits
 from parakv._errors import RequestError, convert_status
-from parakv._tls import CONNECT_TIMEOUT_SECONDS, Server, TlsIdentity
+from parakv._tls import CONNECT_TIMEOUT_SECONDS, Server, TlsIdentity, Verification
 from parakv._worker import Worker
 
 _REPEATED_VERIFICATION_DELAY_SECONDS = 0.1
@@ -56,6 +56,8 @@ class Channel:
         self._channel: Any = None
         # Those whose certificates self._channel trusts.
         self._servers: frozenset[Server] = frozenset()
+        # With TLS, the address that has responded. grpcio would try those of a host name in turn.
+        self._address = endpoint
         self._has_response = False
         # The handle is None while a call waits for the verification.
         self._handle_by_call: dict[Call, Any] = {}
@@ -115,20 +117,21 @@ class Channel:
     def _fetch_servers(self, identity: TlsIdentity) -> None:
         """Runs on a thread of its own."""
         time.sleep(self._verification_delay_seconds)
-        result: set[Server] | Exception
+        result: Verification | Exception
         try:
             result = identity.fetch_servers(self._endpoint)
         except Exception as error:
             result = error
         self._worker.submit_task(lambda: self._finish_verification(identity, result))
 
-    def _finish_verification(self, identity: TlsIdentity, result: set[Server] | Exception) -> None:
+    def _finish_verification(self, identity: TlsIdentity, result: Verification | Exception) -> None:
         waiting_calls, self._waiting_calls = self._waiting_calls, []
         self._verification_delay_seconds = _REPEATED_VERIFICATION_DELAY_SECONDS
         try:
             if isinstance(result, Exception):
                 raise result
-            self._servers = identity.add_servers(self._endpoint, result)
+            self._servers = identity.add_servers(self._endpoint, result.servers)
+            self._address = result.address
         except Exception as error:
             self._disconnect(f"endpoint={self._endpoint}: {error}")
         for call, metadata in waiting_calls:
@@ -140,7 +143,8 @@ class Channel:
             return grpc.insecure_channel(self._endpoint, _CHANNEL_OPTIONS)
         trusted_pem = "".join(server.certificate_pem for server in self._servers).encode()
         credentials = grpc.ssl_channel_credentials(trusted_pem, self._identity.key_pem, self._identity.certificate_pem)
-        return grpc.secure_channel(self._endpoint, credentials, _CHANNEL_OPTIONS)
+        name_options = [("grpc.ssl_target_name_override", self._endpoint), ("grpc.default_authority", self._endpoint)]
+        return grpc.secure_channel(self._address, credentials, [*_CHANNEL_OPTIONS, *name_options])
 
     def _send_call(self, call: Call, metadata: list[tuple[str, str]]) -> None:
         self._channel = self._channel or self._open_channel()

@@ -15,6 +15,7 @@ from google.protobuf.message import Message
 from parakv._call_limits import CallLimits
 from parakv._change_feed import ChangeEvent, read_changes
 from parakv._errors import (
+    CLIENT_ERRORS,
     RETRYABLE_ERRORS,
     AmbiguousCommitError,
     ClientClosedError,
@@ -62,6 +63,10 @@ def _parse_balance(text: bytes) -> int | None:
     return int(text) if re.fullmatch(rb"-?\d{1,39}", text) else None
 
 
+def _is_ambiguity_of(error: BaseException, transaction_id: bytes) -> bool:
+    return isinstance(error, AmbiguousCommitError) and error.transaction_id == transaction_id
+
+
 class Client:
     """A client of one cluster, for any number of threads. Create it after any fork.
 
@@ -103,6 +108,7 @@ class Client:
             transaction_id = node.transaction_ids.create_id(batch[0].key, limits)
             request = api.CommitBatchRequest(transaction_id=transaction_id, operations=batch, options=options)
             return self._resolve_commit(
+                limits,
                 transaction_id,
                 limits.deadline,
                 batch,
@@ -130,7 +136,7 @@ class Client:
                 if not transaction_id:
                     return TransactionResult(0, [], value)
                 result = self._resolve_commit(
-                    transaction_id, transaction.id_deadline, transaction.operations, transaction.send_commit
+                    limits, transaction_id, transaction.id_deadline, transaction.operations, transaction.send_commit
                 )
                 return TransactionResult(result.commit_timestamp, result.balances, value)
 
@@ -187,6 +193,7 @@ class Client:
 
     def _resolve_commit(
         self,
+        limits: CallLimits,
         transaction_id: bytes,
         id_deadline: float,
         operations: list[api.Operation],
@@ -195,16 +202,21 @@ class Client:
         """Call send_commit. Raise a RequestError only with proof that transaction_id did not commit."""
         with self._pool.track_commit(id_deadline + self._timeout_seconds + MAX_OVERRUN_SECONDS):
             try:
+                limits.commit_id = transaction_id
                 try:
                     response = send_commit()
-                except TransportError:
+                except TransportError as error:
+                    if error.origin is not limits:
+                        raise
                     commit_timestamp = wait_for_outcome(self._pool, transaction_id, id_deadline, self._timeout_seconds)
                     if commit_timestamp is None:
                         raise
                     self._observe_commit(commit_timestamp)
                     return CommitResult(commit_timestamp, self._read_balances(operations, commit_timestamp))
             except BaseException as error:
-                if not isinstance(error, RequestError | AmbiguousCommitError):
+                if isinstance(error, RequestError) and error.origin is limits:
+                    limits.commit_id = b""
+                elif not _is_ambiguity_of(error, transaction_id):
                     self._deadline_by_interrupted_id[transaction_id] = id_deadline
                 raise
         self._observe_commit(response.commit_timestamp)
@@ -248,7 +260,12 @@ class Client:
                 self._settle_interrupted_commits(node, limits)
                 options = api.TransactionOptions(priority=priority, after_timestamp=self._highest_commit_timestamp)
                 return run_attempt(node, limits, options)
-            except RETRYABLE_ERRORS as error:
+            except CLIENT_ERRORS as error:
+                if limits.commit_id and not _is_ambiguity_of(error, limits.commit_id):
+                    # The caller would take a signal handler's error for the result of this commit.
+                    raise AmbiguousCommitError(limits.commit_id) from error
+                if not isinstance(error, RETRYABLE_ERRORS) or error.origin is not limits:
+                    raise
                 if isinstance(error, UnavailableError):
                     node.transaction_ids.discard_identity()
                 max_backoff_seconds = min(2 * max_backoff_seconds, _MAX_BACKOFF_SECONDS)

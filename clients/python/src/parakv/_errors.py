@@ -12,6 +12,8 @@ class RequestError(Exception):
         self.detail = detail
         self.reason = detail.reason
         self.key = detail.key
+        # The CallLimits of the call that has failed. A signal handler can raise another call's error within a call.
+        self.origin: object = None
 
     def __str__(self) -> str:
         return self.detail.message
@@ -68,6 +70,7 @@ class AmbiguousCommitError(Exception):
         return f"the outcome of transaction_id={self.transaction_id.hex()} is unknown"
 
 
+CLIENT_ERRORS = (RequestError, AmbiguousCommitError, ClientClosedError)
 RETRYABLE_ERRORS = (ConflictError, UnavailableError)
 
 # gRPC libraries never generate these codes, so each proves that nothing was committed.

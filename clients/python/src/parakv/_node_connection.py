@@ -54,7 +54,7 @@ class NodeConnection:
         call = Call(path, limits.encode_request(request), limits, handle_result)
         try:
             self._submit_call(call)
-            return response_class.FromString(self._wait_for_response(results, limits.get_remaining_seconds()) or b"")
+            return response_class.FromString(self._wait_for_response(results, limits) or b"")
         except BaseException:
             self._submit_cancellation(call)
             raise
@@ -74,7 +74,7 @@ class NodeConnection:
             self._submit_call(call)
             while True:
                 call.read_permits.put(True)
-                data = self._wait_for_response(results, min(limits.get_remaining_seconds(), response_timeout_seconds))
+                data = self._wait_for_response(results, limits, response_timeout_seconds)
                 if data is None:
                     return
                 yield response_class.FromString(data)
@@ -88,29 +88,33 @@ class NodeConnection:
 
     def _get_cluster(self, limits: CallLimits) -> api.GetClusterResponse:
         cluster = self.call_unary(SERVICE_PATH + "GetCluster", api.GetClusterRequest(), api.GetClusterResponse, limits)
-        self._observe_cluster(cluster)
+        self._observe_cluster(cluster, limits)
         return cluster
 
-    def _observe_cluster(self, cluster: api.GetClusterResponse) -> None:
+    def _observe_cluster(self, cluster: api.GetClusterResponse, limits: CallLimits) -> None:
         cluster_id = f"{cluster.cluster_id:016x}"
         expected_id = self._metadata.setdefault(_CLUSTER_ID_KEY, cluster_id)
         if cluster_id != expected_id:
-            raise convert_status("UNAVAILABLE", f"the node is in {cluster_id=!s}, expected cluster_id={expected_id}")
+            message = f"the node is in {cluster_id=!s}, expected cluster_id={expected_id}"
+            raise limits.set_origin(convert_status("UNAVAILABLE", message))
         self.node_id = cluster.node_id
 
     def _submit_call(self, call: Call) -> None:
         if not self._worker.submit_task(lambda: self._start_call(call)):
             self._worker.block_daemon_thread_at_exit()
-            raise convert_status("CANCELLED", "the client is closed")
+            raise call.limits.set_origin(convert_status("CANCELLED", "the client is closed"))
 
-    def _wait_for_response(self, results: SimpleQueue[Result], timeout_seconds: float) -> bytes | None:
+    def _wait_for_response(
+        self, results: SimpleQueue[Result], limits: CallLimits, max_timeout_seconds: float = math.inf
+    ) -> bytes | None:
+        timeout_seconds = min(limits.get_remaining_seconds(), max_timeout_seconds)
         try:
             result = results.get(timeout=max(timeout_seconds, 0))
         except Empty:
             result = convert_status("DEADLINE_EXCEEDED", f"no response within timeout_seconds={timeout_seconds:.3f}")
         self._worker.block_daemon_thread_at_exit()
         if isinstance(result, RequestError):
-            raise result
+            raise limits.set_origin(result)
         return result
 
     def _submit_cancellation(self, call: Call) -> None:
@@ -171,7 +175,7 @@ class NodeConnection:
         self._start_probe("/grpc.health.v1.Health/Check", request, self._handle_health)
 
     def _handle_cluster(self, data: bytes) -> None:
-        self._observe_cluster(api.GetClusterResponse.FromString(data))
+        self._observe_cluster(api.GetClusterResponse.FromString(data), CallLimits(math.inf))
         self._start_health_check()
 
     def _handle_health(self, data: bytes) -> None:

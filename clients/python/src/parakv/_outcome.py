@@ -22,7 +22,8 @@ def query_outcome(node: NodeConnection, transaction_id: bytes, limits: CallLimit
     if response.outcome == api.OUTCOME_ABORTED:
         return None
     if response.outcome != api.OUTCOME_COMMITTED:
-        raise RequestError(api.Error(message=f"GetOutcome returned outcome={api.Outcome.Name(response.outcome)}"))
+        message = f"GetOutcome returned outcome={api.Outcome.Name(response.outcome)}"
+        raise limits.set_origin(RequestError(api.Error(message=message)))
     return response.commit_timestamp
 
 
@@ -39,6 +40,8 @@ def wait_for_outcome(pool: NodePool, transaction_id: bytes, id_deadline: float, 
         try:
             return query_outcome(pool.select_node(), transaction_id, limits)
         except RequestError as error:
+            if error.origin is not limits:
+                raise
             now = time.monotonic()
             is_delayed = isinstance(error, TransportError) and pool.list_serving_nodes()
             if is_delayed or error.reason == api.ERROR_REASON_OVERLOADED:

@@ -4,6 +4,7 @@ grpcio can check neither a server's role nor its revocation. So the module ssl f
 certificates of an endpoint, and grpcio then trusts exactly those instead of their CA.
 """
 
+import math
 import os
 import socket
 import ssl
@@ -28,8 +29,15 @@ class Server(NamedTuple):
     expiry_time: float
 
 
+class Verification(NamedTuple):
+    """The certificates of an endpoint, and the HOST:PORT of the address that presented the last one."""
+
+    servers: set[Server]
+    address: str
+
+
 class TlsIdentity:
-    """The files of one directory, of which only ca.crl is read again. Only the worker may change it."""
+    """The files of one directory, of which only ca.crl is read again. Only the worker may change what it trusts."""
 
     def __init__(self, directory: Path) -> None:
         self.key_pem = (directory / "tls.key").read_bytes()
@@ -41,6 +49,8 @@ class TlsIdentity:
         self._context.load_verify_locations(cadata=(directory / "ca.crt").read_bytes().decode("ascii", "ignore"))
         self._context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
         self._servers_by_endpoint: dict[str, frozenset[Server]] = {}
+        # The time of each address's latest attempt, or -inf from a success until the next failure.
+        self._attempt_time_by_address: dict[str, float] = {}
         self._list_path = directory.absolute() / "ca.crl"
         self._list_content: bytes | None = None
         self._revoked_ids: set[CertificateId] = set()
@@ -48,16 +58,16 @@ class TlsIdentity:
         if os.path.lexists(self._list_path):
             self._load_revocations()
 
-    def fetch_servers(self, endpoint: str) -> set[Server]:
+    def fetch_servers(self, endpoint: str) -> Verification:
         """Connect until a certificate repeats, because a load balancer has several. It blocks, on any thread."""
         known = self._servers_by_endpoint.get(endpoint, frozenset())
         fetched: set[Server] = set()
-        server = self._fetch_server(endpoint)
+        server, address = self._fetch_server(endpoint)
         with suppress(OSError, ValueError):
             while server not in known and server not in fetched and len(fetched) < _MAX_HANDSHAKE_COUNT:
                 fetched.add(server)
-                server = self._fetch_server(endpoint)
-        return fetched | {server}
+                server, address = self._fetch_server(endpoint)
+        return Verification(fetched | {server}, address)
 
     def add_servers(self, endpoint: str, fetched: set[Server]) -> frozenset[Server]:
         """Return the servers of endpoint that grpcio may trust. Raise ValueError if none of fetched is among them."""
@@ -86,19 +96,33 @@ class TlsIdentity:
             self._revoked_ids |= parse_revoked_ids(content)
             self._list_content = content
 
-    def _connect(self, endpoint: str) -> ssl.SSLSocket:
+    def _connect(self, endpoint: str) -> tuple[ssl.SSLSocket, str]:
+        """Try an address that has responded first, and those with a failed or unfinished handshake last."""
         host, _, port = endpoint.rpartition(":")
         host = host.strip("[]")
-        for *_, address in socket.getaddrinfo(host, int(port), type=socket.SOCK_STREAM):
+        ip_by_address = {
+            f"[{ip}]:{port}" if family == socket.AF_INET6 else f"{ip}:{port}": str(ip)
+            for family, *_, (ip, *_) in socket.getaddrinfo(host, int(port), type=socket.SOCK_STREAM)
+        }
+        while ip_by_address:
+            address = min(ip_by_address, key=lambda address: self._attempt_time_by_address.get(address, -1))
+            if self._attempt_time_by_address.get(address) != -math.inf:
+                self._attempt_time_by_address[address] = time.monotonic()
             try:
-                with socket.create_connection((address[0], int(port)), CONNECT_TIMEOUT_SECONDS) as plain:
-                    return self._context.wrap_socket(plain, server_hostname=host)
+                with socket.create_connection(
+                    (ip_by_address.pop(address), int(port)), CONNECT_TIMEOUT_SECONDS
+                ) as plain:
+                    secured = self._context.wrap_socket(plain, server_hostname=host)
             except OSError as error:
-                failure = error
+                failure, self._attempt_time_by_address[address] = error, time.monotonic()
+            else:
+                self._attempt_time_by_address[address] = -math.inf
+                return secured, address
         raise failure
 
-    def _fetch_server(self, endpoint: str) -> Server:
-        secured: Any = self._connect(endpoint)
+    def _fetch_server(self, endpoint: str) -> tuple[Server, str]:
+        secured: Any
+        secured, address = self._connect(endpoint)
         with secured:
             fields = secured.getpeercert()
             # SSLSocket has get_verified_chain only from Python 3.13.
@@ -110,4 +134,4 @@ class TlsIdentity:
         if roles != ["parakv-node"]:
             raise ValueError(f"the server's certificate has {roles=}, expected parakv-node")
         certificate_ids = tuple(get_certificate_id(ssl.PEM_cert_to_DER_cert(member)) for member in chain)
-        return Server(chain[0], certificate_ids, ssl.cert_time_to_seconds(fields["notAfter"]))
+        return Server(chain[0], certificate_ids, ssl.cert_time_to_seconds(fields["notAfter"])), address

@@ -127,7 +127,7 @@ class TransactionStream:
         remaining_seconds = self._limits.get_remaining_seconds()
         response = next(self._responses, None)
         if response is None:
-            raise convert_status("UNAVAILABLE", "the Transact stream ended without a response")
+            raise self._limits.set_origin(convert_status("UNAVAILABLE", "the Transact stream ended without a response"))
         if not self._transaction_id:
             self._transaction_id = response.transaction_id
             # The node counts the timeout from the stream's arrival, which precedes its first response.
