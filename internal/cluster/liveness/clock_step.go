@@ -7,8 +7,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
-// minClockStep is above the steps of a restart and a failover, which retention periods count.
-const minClockStep = ceilingLead + ceilingStep + 2*maxToleratedSync + heartbeatInterval
+// minClockStep is above the steps that retention periods count: those of a failover, and of a restart with syncs of up to 1 s.
+const minClockStep = ceilingLead + ceilingStep + 2*time.Second + heartbeatInterval
 
 // minHistoryStep exceeds the difference of clock rates between two heartbeats, and the jitter of the wall clocks' samples.
 const minHistoryStep = 10 * time.Millisecond

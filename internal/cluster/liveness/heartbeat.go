@@ -41,6 +41,8 @@ type exchange struct {
 	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
 	repliedAt, heartbeatAt time.Duration
 	nextClockProbeAt       time.Duration
+	// heartbeatArrivedAt also counts the heartbeats that this node has ignored.
+	heartbeatArrivedAt time.Duration
 	// wallOffset is the peer's wall clock minus this node's monotonic clock.
 	wallOffset time.Duration
 }
@@ -204,7 +206,7 @@ func (p *peer) hasReplied(now, within time.Duration) bool {
 }
 
 func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
-	if t.isStalled(now) {
+	if t.mustStaySilent(now) {
 		return
 	}
 	heartbeat := &wire.Heartbeat{Run: t.run, SentAt: now, DirectoryVersion: t.directory.Version, QuarantinedNodes: t.announcedQuarantines, AbandonedNodes: t.abandonedNodes}
@@ -212,7 +214,8 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	// A node that hears no replies, or only after their promises have expired, asks for none. Otherwise a
 	// one-way partition or a slow link would keep its followers from electing a leader that can serve.
 	hasTimelyReplies := p.hasReplied(now, suspicionTimeout) && t.GetLeastRoundTrip(p.id) < leaseDuration
-	if p.replicaCount.Load() > 0 && hasTimelyReplies && !t.isExpiringLeases(now) && !t.isDelayingRenewal(p, now) {
+	isYielding := t.isExpiringLeases(now) || (t.isStalled(now) && t.canFollowersElect())
+	if p.replicaCount.Load() > 0 && hasTimelyReplies && !isYielding && !t.isDelayingRenewal(p, now) {
 		heartbeat.Ceiling = t.config.Clock.Peek().Add(ceilingLead)
 	}
 	t.config.Send(p.id, heartbeat)
@@ -229,10 +232,11 @@ func (t *Tracker) withdrawPromise(p *peer) {
 // HandleHeartbeat responds to a heartbeat, with a promise if it asks for one.
 func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	now := t.config.ReadMonotonic()
-	if t.isStalled(now) {
+	p := t.getOrCreatePeer(from)
+	p.heartbeatArrivedAt = now
+	if t.mustStaySilent(now) {
 		return
 	}
-	p := t.getOrCreatePeer(from)
 	isAdmitted := t.admitRun(p, heartbeat.Run, heartbeat.ContinuedRun)
 	reply := &wire.HeartbeatReply{
 		RunID: heartbeat.Run.ID, SentAt: heartbeat.SentAt, KnownRun: p.getRun(), ContinuedRun: t.getContinuedRun(p),

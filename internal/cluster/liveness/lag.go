@@ -35,6 +35,7 @@ type peerLag struct {
 	roundTrips         movingMinimum
 	leastRoundTrip     atomic.Int64
 	typicalSync        atomic.Int64
+	peakLag            atomic.Int64
 	isNeighbor         bool
 	jitter             peerJitter
 }
@@ -137,6 +138,7 @@ func (t *Tracker) HandleLagReport(from kv.NodeID, report *wire.LagReport, now ti
 		lag.jitter.reported = getReportedJitter(report, sender.Zone)
 	}
 	lag.typicalSync.Store(int64(report.TypicalSyncDuration))
+	lag.peakLag.Store(int64(report.PeakLag))
 	t.setPeerSlowness(lag, report)
 }
 
@@ -188,7 +190,10 @@ func (t *Tracker) ObserveLag(now, localLag, busyLag time.Duration) (hasChanged b
 	t.expireLagReports(now)
 	t.updateCongestionDelay()
 	lag := max(localLag, t.measureLinkLag(now))
-	getPeakLag := func(report *wire.LagReport) time.Duration { return report.PeakLag }
+	// The peak lag of a very slow disk decays between its syncs, although the next record waits for two of them again.
+	getPeakLag := func(report *wire.LagReport) time.Duration {
+		return max(report.PeakLag, computeSyncWait(report.TypicalSyncDuration))
+	}
 	peerPeakLag := t.computeUpperQuartile(getPeakLag, lag)
 	t.lag.peerPeakLag = t.computeUpperQuartile(getPeakLag, 0)
 	hasChanged = t.lag.observeSample(now, lag, lagMargin+t.config.ToleratedStall+max(busyLag+lagFactor*peerPeakLag, t.GetCongestionDelay()))

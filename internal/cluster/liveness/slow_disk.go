@@ -11,13 +11,25 @@ import (
 // so releases locks, only after its own sync. A follower's slow disk delays no apply that a request awaits.
 const syncMargin = 4 * time.Millisecond
 
-// maxToleratedSync is the longest typical sync to which timeouts adapt.
-const maxToleratedSync = time.Second
+// maxToleratedSync is the longest typical sync to which timeouts adapt. A failover on such disks
+// takes most of the time for which a commit waits past its deadline, so a slower disk counts as failed.
+const maxToleratedSync = 5 * time.Second
 
 // GetSyncWait returns how long a record usually takes to become durable on node, which may be this one: it
 // waits for the sync in progress and then for its own. Any goroutine may call it.
 func (t *Tracker) GetSyncWait(node kv.NodeID) time.Duration {
-	return 2 * min(max(time.Duration(t.getOrCreatePeer(node).lag.typicalSync.Load()), 0), maxToleratedSync)
+	return computeSyncWait(time.Duration(t.getOrCreatePeer(node).lag.typicalSync.Load()))
+}
+
+func computeSyncWait(typicalSync time.Duration) time.Duration {
+	return 2 * min(max(typicalSync, 0), maxToleratedSync)
+}
+
+// GetLogWait is GetSyncWait, or the node's recent peak lag if that is greater. It thus covers a
+// first slow sync that is still in progress. Any goroutine may call it.
+func (t *Tracker) GetLogWait(node kv.NodeID) time.Duration {
+	peakLag := time.Duration(t.getOrCreatePeer(node).lag.peakLag.Load())
+	return max(t.GetSyncWait(node), min(peakLag, 2*maxToleratedSync))
 }
 
 // Slowness orders nodes by how badly they serve as a leaseholder.
@@ -66,6 +78,7 @@ func (t *Tracker) ObserveSync(now, duration, busyLag time.Duration) (hasChanged,
 	t.lag.typicalSync.addSample(duration)
 	own := t.lag.typicalSync.median
 	t.getOrCreatePeer(t.config.NodeID).lag.typicalSync.Store(int64(own))
+	t.getOrCreatePeer(t.config.NodeID).lag.peakLag.Store(int64(t.lag.peakLag))
 	peers := t.computeUpperQuartile(func(report *wire.LagReport) time.Duration { return report.TypicalSyncDuration }, own)
 	hasChanged = t.lag.disk.observeSample(now, own, syncMargin+t.config.ToleratedStall+max(busyLag+lagFactor*peers, t.GetCongestionDelay()))
 	if hasChanged {

@@ -126,3 +126,20 @@ func (t *Tracker) ConfirmDurable(state *State, now time.Duration) {
 func (t *Tracker) isStalled(now time.Duration) bool {
 	return t.syncPendingSince != 0 && now-t.syncPendingSince > stallTimeout+t.GetSyncWait(t.config.NodeID)+t.lag.peerPeakLag
 }
+
+// mustStaySilent reports whether a stalled node sends no heartbeat and no reply, so that its peers treat it as failed.
+// A group that lacks another replica needs this one, however slow. So the node then waits for as long as a sync may take.
+func (t *Tracker) mustStaySilent(now time.Duration) bool {
+	if !t.isStalled(now) {
+		return false
+	}
+	if now-t.syncPendingSince > stallTimeout+2*maxToleratedSync {
+		return true
+	}
+	for p := range t.iteratePeers() {
+		if p.replicaCount.Load() > 0 && now-p.heartbeatArrivedAt > suspicionTimeout {
+			return false
+		}
+	}
+	return true
+}

@@ -183,7 +183,7 @@ func (r *Replica) callForHandover(group kv.GroupID, request wire.Message, handle
 		return // A restart has returned to an older directory.
 	}
 	run.isCalling = true
-	r.host.config.Services.Router.Call(group, request, r.context.Now+handoverCallTimeout, func(response wire.Message) {
+	r.host.config.Services.Router.CallWithTimeout(group, request, handoverCallTimeout, func(response wire.Message) {
 		run.isCalling, run.nextCallAt = false, r.context.Now+handoverRetryInterval
 		if result, hasResponse := response.(*wire.HandoverResult); hasResponse {
 			handle(result)

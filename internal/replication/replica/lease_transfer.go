@@ -26,6 +26,8 @@ const (
 	// A loop returns a lease to a preferred replica at most every returnTime, divided by its
 	// replicas. That node's caches are cold, and each transfer delays the group's requests.
 	returnTime = 1500 * time.Millisecond
+	// maxReturnSyncWait postpones a return whose election would wait for slow syncs, and stop the group for seconds.
+	maxReturnSyncWait = time.Second
 )
 
 // rebalanceLease returns the lease to the preferred replica, or passes it to any
@@ -54,7 +56,7 @@ func (r *Replica) rebalanceLease() bool {
 		}
 		isPending = true
 		stableSince := max(r.leadership.since, r.context.Liveness.GetSupport(id.Node()).Since)
-		isDue := r.context.Now-stableSince >= rebalanceDelay && (!mayKeepLease || r.context.Now >= r.host.nextReturnAt)
+		isDue := r.context.Now-stableSince >= rebalanceDelay && (!mayKeepLease || r.isReturnDue(id))
 		if isDue && r.host.remainingTransferCount > 0 && r.transferLease(id.Node()) == nil {
 			r.host.remainingTransferCount--
 			r.host.nextReturnAt = max(r.host.nextReturnAt, r.context.Now-probeInterval) + returnTime/time.Duration(len(r.host.replicas))
@@ -62,6 +64,10 @@ func (r *Replica) rebalanceLease() bool {
 		}
 	}
 	return isPending
+}
+
+func (r *Replica) isReturnDue(target kv.ReplicaID) bool {
+	return r.context.Now >= r.host.nextReturnAt && max(r.context.Liveness.GetSyncWait(target.Node()), r.getQuorumSyncWait()) <= maxReturnSyncWait
 }
 
 // mayReturnLeaseTo includes a disk that is no fuller than this one, or the last disk to fill would keep all leases.

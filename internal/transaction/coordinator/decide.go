@@ -67,6 +67,7 @@ func (t *transaction) sendDecide(decision command.Decision) {
 	}
 	t.decide.request = wire.Decide{Decide: command.Decide{ID: t.meta.ID, RecordKey: t.meta.RecordKey, Decision: decision, Record: t.record}, MayWait: mayWait}
 	t.decide.call = router.Call{Group: t.recordGroup, Request: &t.decide.request, Deadline: deadline, Handle: t.buffers.handleRecordOutcome, MayWait: mayWait}
+	t.decide.call.ExtendsDeadline = t.getState() != commitstate.Deciding
 	t.router.Start(&t.decide.call)
 }
 

@@ -66,7 +66,7 @@ func (l *Leaseholder) confirmDirectory() {
 	l.isConfirmingDirectory = true
 	d := l.Context.Directory
 	request := &wire.UpdateDirectory{UpdateDirectory: command.UpdateDirectory{Version: d.Version + 1}, AbandonedNodes: d.ListAbandonedNodes()}
-	l.Router.Call(kv.SystemGroupID, request, l.Context.Now+directoryConfirmationTimeout, func(response wire.Message) {
+	l.Router.CallWithTimeout(kv.SystemGroupID, request, directoryConfirmationTimeout, func(response wire.Message) {
 		l.isConfirmingDirectory = false
 		if result, hasResponse := response.(*wire.DirectoryResult); hasResponse && len(result.Changes) == 0 {
 			l.confirmedDirectoryVersion = d.Version

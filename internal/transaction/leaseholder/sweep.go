@@ -220,7 +220,7 @@ func (l *Leaseholder) requestRecovery(p *participant, isUrgent bool) {
 	}
 	l.Context.Metrics.Count(metrics.RecoveryRequested)
 	request := &wire.Recover{ID: id, RecordKey: bytes.Clone(p.Transaction.RecordKey), Urgent: isUrgent}
-	p.recovery = &router.Call{Group: recordGroup, Request: request, Deadline: l.Context.Now + recoveryTimeout, MayUseProxy: true}
+	p.recovery = &router.Call{Group: recordGroup, Request: request, Deadline: l.Context.Now + recoveryTimeout, ExtendsDeadline: true, MayUseProxy: true}
 	p.recovery.Handle = func(response wire.Message) {
 		p.recovery, p.nextRecoveryAt = nil, l.Context.Now+maxPushInterval
 		outcome, isFinal := response.(*wire.Outcome)

@@ -93,7 +93,7 @@ func (m *Manager) startJobs() {
 }
 
 func (j *job) callRecordGroup(request wire.Message, handle router.Handler) {
-	j.router.Call(j.context.Directory.FindGroup(j.recordKey), request, j.context.Now+callTimeout, func(response wire.Message) {
+	j.router.CallWithTimeout(j.context.Directory.FindGroup(j.recordKey), request, callTimeout, func(response wire.Message) {
 		if response != nil {
 			response = wire.Retain(response)
 		}
@@ -164,7 +164,7 @@ func (j *job) queryWrites(commitTimestamp hlc.Timestamp) {
 	}
 	for _, group := range groups {
 		j.context.Metrics.Count(metrics.RecoveryQuerySent)
-		calls.Start(j.router, &router.Call{Group: group, Request: queries[group], Deadline: j.context.Now + callTimeout, Handle: handle, MayUseProxy: true})
+		calls.Start(j.router, &router.Call{Group: group, Request: queries[group], Deadline: j.context.Now + callTimeout, ExtendsDeadline: true, Handle: handle, MayUseProxy: true})
 	}
 }
 

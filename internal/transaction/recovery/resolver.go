@@ -71,7 +71,7 @@ func (s *Resolver) getOrCreateBatch(group kv.GroupID) *resolveBatch {
 	}
 	batch := s.freeBatches.Take()
 	if batch.call.Handle == nil {
-		batch.call.Request = &batch.request
+		batch.call.Request, batch.call.ExtendsDeadline = &batch.request, true
 		batch.call.Handle = func(response wire.Message) { s.finishBatch(batch, response) }
 	}
 	batch.call.Group, batch.call.IsDeferred, batch.call.MayWait = group, true, true

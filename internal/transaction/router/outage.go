@@ -18,8 +18,8 @@ const (
 	// awaitingUnavailableAfter replaces it once a replica waits for an unreachable node,
 	// because no election is then in progress.
 	awaitingUnavailableAfter = 250 * time.Millisecond
-	// congestionDelaysPerFailover extends unavailableAfter, because a failover waits for many syncs in succession.
-	congestionDelaysPerFailover = 10
+	// replicaWaitsPerFailover extends unavailableAfter, because a failover waits for many syncs in succession.
+	replicaWaitsPerFailover = 10
 	// outageLinger is how long a group is probed after the last call for it.
 	outageLinger = 5 * time.Second
 )
@@ -67,10 +67,22 @@ func (r *Router) IsUnavailable(group kv.GroupID) bool {
 	}
 	age := r.context.Now - o.startedAt
 	failoverTime := unavailableAfter
-	if delay := r.context.Liveness.GetCongestionDelay(); delay > 0 && !r.isMajoritySuspected(group) {
-		failoverTime += congestionDelaysPerFailover * delay
+	if age >= failoverTime && !r.isMajoritySuspected(group) {
+		failoverTime += replicaWaitsPerFailover * r.getReplicaWait(group)
 	}
 	return age >= failoverTime || (o.awaitedNode != 0 && age >= awaitingUnavailableAfter)
+}
+
+// getReplicaWait returns how long a message may wait for the slowest responding replica of the group, or for congested nodes.
+func (r *Router) getReplicaWait(group kv.GroupID) time.Duration {
+	tracker := r.context.Liveness
+	wait := tracker.GetCongestionDelay()
+	for _, replica := range r.context.Directory.Groups[group].Replicas {
+		if !tracker.IsSuspected(replica.Node()) {
+			wait = max(wait, tracker.GetLogWait(replica.Node()))
+		}
+	}
+	return wait
 }
 
 // IsCutOff reports whether this node has no route to the group, and suspects a majority of it. No failover ends that.

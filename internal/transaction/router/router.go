@@ -30,6 +30,8 @@ const (
 	recheckInterval = 100 * time.Millisecond
 	// maxRedirectCount is how many redirects a call follows before it waits for a probe.
 	maxRedirectCount = 2
+	// replicaWaitsPerCall covers the commands that a call may await in succession, such as those of a recovery.
+	replicaWaitsPerCall = 4
 	// Up to minTrimmedSlotCount free slots cost a tick a few microseconds.
 	minTrimmedSlotCount = 4096
 
@@ -54,7 +56,10 @@ type Call struct {
 	Priority hlc.Timestamp
 	// Deadline is on the monotonic clock.
 	Deadline time.Duration
-	Handle   Handler
+	// ExtendsDeadline postpones Deadline for as long as the group's replicas need for a command. It is for a call that
+	// its owner repeats, because every repetition may need a new command, and would then time out as well.
+	ExtendsDeadline bool
+	Handle          Handler
 	// IsDeferred is set if a healthy leaseholder may take tens of milliseconds to respond.
 	IsDeferred bool
 	// TransferTime is how long copying a large request may delay its target, which then seems to have failed.
@@ -199,6 +204,16 @@ func (r *Router) Call(group kv.GroupID, request wire.Message, deadline time.Dura
 	call := &Call{Group: group, Request: request, Deadline: deadline, Handle: handle}
 	r.Start(call)
 	return call
+}
+
+// CallWithTimeout starts a call that has ExtendsDeadline.
+func (r *Router) CallWithTimeout(group kv.GroupID, request wire.Message, timeout time.Duration, handle Handler) {
+	r.Start(&Call{Group: group, Request: request, Deadline: r.context.Now + timeout, ExtendsDeadline: true, Handle: handle})
+}
+
+func (r *Router) hasExpired(call *Call) bool {
+	overrun := r.context.Now - call.Deadline
+	return overrun >= 0 && (!call.ExtendsDeadline || overrun >= replicaWaitsPerCall*r.getReplicaWait(call.Group))
 }
 
 // Notify sends a request that has no response, once.
@@ -446,8 +461,8 @@ func (r *Router) Tick() {
 		case maySkip && now < r.slots[slot].recheckAt && r.context.IsNodeHealthy(r.slots[slot].target) && !r.context.Liveness.IsQuiet(r.slots[slot].target):
 		case call.target == 0 && r.context.Directory.Groups[call.Group].IsRemoved():
 			r.handleMoved(call, 0, wire.Moved{IsGroupRemoved: true})
-		case call.target == 0 && call.MayUseProxy && now < call.Deadline && r.sendToProxy(call):
-		case now >= call.Deadline || (call.target == 0 && r.IsUnavailable(call.Group)):
+		case call.target == 0 && call.MayUseProxy && !r.hasExpired(call) && r.sendToProxy(call):
+		case r.hasExpired(call) || (call.target == 0 && r.IsUnavailable(call.Group)):
 			r.finish(call, nil)
 		case call.target == 0:
 		case r.context.Liveness.Watch(call.target, now) || r.isResendDue(call):

@@ -57,9 +57,7 @@ func TestFailoverBesideOneSlowDiskIsNoUnavailableGroup(t *testing.T) {
 	s.runFor(20 * time.Second)
 	requireEqual(s.script, "has_response", get.Response != nil, true)
 	s.submitGet(bob).awaitSuccess() // The two remaining replicas have elected a leader.
-	var violation error
 	if failure := get.Response.GetError(); failure != nil {
-		violation = fmt.Errorf("error=%v after duration=%v, expected a value", failure, get.Completed-get.Submitted)
+		t.Fatalf("error=%v after duration=%v, expected a value", failure, get.Completed-get.Submitted)
 	}
-	testcheck.ExpectFailure(t, "A failover beside one slow disk makes commits ambiguous", violation)
 }
