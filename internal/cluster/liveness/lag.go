@@ -34,6 +34,7 @@ type peerLag struct {
 	reportedAt         time.Duration
 	roundTrips         movingMinimum
 	leastRoundTrip     atomic.Int64
+	roundTripAt        atomic.Int64
 	typicalSync        atomic.Int64
 	peakLag            atomic.Int64
 	isNeighbor         bool
@@ -61,6 +62,8 @@ type ownLag struct {
 	typicalNearestRoundTrip      movingMedian
 	leastRoundTrip               movingMinimum
 	greatestRoundLag             movingMaximum
+	greatestSync                 movingMaximum
+	commandTime, commandSyncTime atomic.Int64
 	roundTime, unqueuedRoundTime atomic.Int64
 	nearestRoundTime             atomic.Int64
 	congestionDelay              atomic.Int64
@@ -165,6 +168,7 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	}
 	p := t.getOrCreatePeer(from)
 	p.lag.leastRoundTrip.Store(int64(p.lag.roundTrips.addSample(now, roundTrip)))
+	p.lag.roundTripAt.Store(int64(now))
 	t.observeReplyDelay(p, roundTrip, now)
 	p.lag.jitter.observeRoundTrip(roundTrip)
 	index := slices.IndexFunc(t.lag.links, func(link zoneLink) bool { return link.Zone == node.Zone })
@@ -182,6 +186,15 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 // GetLeastRoundTrip returns the fastest recent heartbeat to a node in another zone, or zero. Any goroutine may call it.
 func (t *Tracker) GetLeastRoundTrip(node kv.NodeID) time.Duration {
 	return time.Duration(t.getOrCreatePeer(node).lag.leastRoundTrip.Load())
+}
+
+// WatchRoundTrip is Watch and GetLeastRoundTrip, but returns zero instead of a result from before a pause of the heartbeats.
+func (t *Tracker) WatchRoundTrip(node kv.NodeID, now time.Duration) time.Duration {
+	t.Watch(node, now)
+	if now-time.Duration(t.getOrCreatePeer(node).lag.roundTripAt.Load()) >= lagReportLifetime {
+		return 0
+	}
+	return t.GetLeastRoundTrip(node)
 }
 
 // ObserveLag takes a sample of the wait for this node's loops and log, and reports

@@ -28,6 +28,10 @@ const (
 	jitterStep         = 250 * time.Microsecond
 	timelyCountPerLate = 50
 	maxJitterAllowance = 4 * time.Millisecond
+	// A follower is distant if its round trip exceeds the other one's by minDistantExcess.
+	minDistantExcess = 5 * time.Millisecond
+	// nearestCallerLifetime is how long a caller limits the wait for a distant follower after its last request.
+	nearestCallerLifetime = time.Second
 )
 
 // acknowledgementSender is a leader's state in the current term.
@@ -43,6 +47,7 @@ type acknowledgementSender struct {
 	followerDueAt time.Duration
 	// isAwaitingFollower is set while the replica is in Host.awaitingFollower.
 	isAwaitingFollower bool
+	hasDistantFollower bool
 	message            wire.DirectAck
 }
 
@@ -55,6 +60,8 @@ type callerZone struct {
 	undelegatedIndex uint64
 	// delegatedIndex is the last entry whose acknowledgements any follower has been sent.
 	delegatedIndex uint64
+	// callerRoundTrip is zero, or that of the nearest caller at measuredAt.
+	callerRoundTrip, measuredAt time.Duration
 }
 
 // followerDelay measures how long after their commit a follower acknowledges entries.
@@ -71,6 +78,7 @@ type followerDelay struct {
 func (d *followerDelay) observeProgress(matchIndex, commitIndex uint64, isNewCommit bool, now, wait time.Duration) {
 	switch {
 	case d.awaitedIndex != 0:
+		d.dueAt = min(d.dueAt, now+wait+d.jitterAllowance)
 		isLate := now >= d.dueAt
 		if isLate {
 			d.lateSince = cmp.Or(d.lateSince, d.dueAt)
@@ -147,9 +155,33 @@ func (r *Replica) queueAcknowledgements(entryIndex uint64, acknowledgements []wi
 		if index < 0 {
 			index, l.callerZones = len(l.callerZones), append(l.callerZones, callerZone{name: name})
 		}
+		if l.hasDistantFollower {
+			r.measureCaller(&l.callerZones[index], caller)
+		}
 		l.callerZones[index].appendAll(entryIndex, acknowledgements[:count])
 		acknowledgements = acknowledgements[count:]
 	}
+}
+
+// measureCaller starts heartbeats to the caller, because only they measure a round trip.
+func (r *Replica) measureCaller(zone *callerZone, caller kv.NodeID) {
+	now := r.context.Now
+	roundTrip := r.context.Liveness.WatchRoundTrip(caller, now)
+	if roundTrip != 0 && (roundTrip <= zone.callerRoundTrip || now-zone.measuredAt >= nearestCallerLifetime) {
+		zone.callerRoundTrip, zone.measuredAt = roundTrip, now
+	}
+}
+
+// getZoneRoundTrip returns the round trip to the follower, or a shorter one to a caller in its zone.
+// The difference is then a slow link, which the leader's own acknowledgement does not cross.
+func (r *Replica) getZoneRoundTrip(f *follower) time.Duration {
+	roundTrip := r.context.Liveness.GetLeastRoundTrip(f.id.Node())
+	for index := range r.leadership.callerZones {
+		if zone := &r.leadership.callerZones[index]; zone.callerRoundTrip != 0 && zone.name == r.getZone(f.id.Node()) {
+			return min(roundTrip, zone.callerRoundTrip)
+		}
+	}
+	return roundTrip
 }
 
 // WithdrawAcknowledgement implements leaseholder.Replica.
@@ -173,9 +205,14 @@ func (r *Replica) acknowledgeCommittedEntries() {
 	for _, f := range l.followers {
 		leastRoundTrip = min(leastRoundTrip, r.context.Liveness.GetLeastRoundTrip(f.id.Node()))
 	}
+	l.hasDistantFollower = false
 	for _, f := range l.followers {
 		// A distant follower is not late for the callers in its zone.
-		wait := r.context.Pacing.GetFollowerWait() + max(r.context.Liveness.GetLeastRoundTrip(f.id.Node())-leastRoundTrip, 0)
+		excess := r.context.Liveness.GetLeastRoundTrip(f.id.Node()) - leastRoundTrip
+		if excess >= minDistantExcess {
+			l.hasDistantFollower, excess = true, r.getZoneRoundTrip(f)-leastRoundTrip
+		}
+		wait := r.context.Pacing.GetFollowerWait() + max(excess, 0)
 		f.observeProgress(f.matchIndex, r.commitIndex, r.commitIndex > l.observedCommitIndex, r.context.Now, wait)
 	}
 	r.traceCommit()

@@ -7,6 +7,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
+	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
 
 const (
@@ -19,9 +20,16 @@ const (
 func getAbortMargin(timeout time.Duration) time.Duration { return min(timeout/4, maxAbortMargin) }
 
 // getMinCommitTimeout returns the time that an abort needs to give a definite response:
-// a timer's delay and one replicated command. No commit starts or continues with less.
+// a timer's delay and one replicated command. No commit starts with less, or continues unless isAwaitingSyncs.
 func (c *Coordinator) getMinCommitTimeout() time.Duration {
-	return parakvv1.MinCommitTimeout + c.context.Liveness.GetRoundTime()
+	commandTime, _ := c.context.Liveness.GetCommandTime()
+	return parakvv1.MinCommitTimeout + commandTime
+}
+
+// isAwaitingSyncs reports whether a staged commit may only be waiting for its syncs. An abort would wait for later ones.
+func (t *transaction) isAwaitingSyncs() bool {
+	_, syncTime := t.context.Liveness.GetCommandTime()
+	return t.getState() == commitstate.Staged && t.context.Now-t.stageStartedAt < syncTime && !t.calls.IsWaiting()
 }
 
 // convertToMonotonic returns the monotonic time at which cluster time reaches timestamp.

@@ -358,7 +358,7 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 	case clusterTime > t.abortAfter || t.hasOverdueStep():
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit", t.meta.ID))
-	case t.isCommitLate(t.getMinCommitTimeout()):
+	case t.isCommitLate(t.getMinCommitTimeout()) && !t.isAwaitingSyncs():
 		t.abortLateCommit()
 	case t.isInConflictQueue() && now >= t.contention.expiresAt:
 		t.abortAtConflictLimit()

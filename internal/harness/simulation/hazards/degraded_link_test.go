@@ -214,5 +214,5 @@ func TestLeaderDoesNotWaitForAFollowerBehindASlowLink(t *testing.T) {
 		func(*simulation.Frame, time.Duration) time.Duration { return delay })
 	s.requireSuccess(s.checkLoadAfterReaction(s.rival, maxLatency))
 	s.runLoad(s.rival, 10*time.Second) // The shorter round trips expire.
-	testcheck.ExpectFailure(t, "One slow link delays commits that need not cross it", s.checkLoadAfterReaction(s.rival, maxLatency))
+	s.requireSuccess(s.checkLoadAfterReaction(s.rival, maxLatency))
 }

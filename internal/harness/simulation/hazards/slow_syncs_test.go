@@ -1,11 +1,9 @@
 package hazards
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -39,11 +37,9 @@ func TestCommitOnSlowDisksSucceedsWithATwofoldTimeout(t *testing.T) {
 	commit := s.submitTimedCommit(true, timeout, operations{makeAdd(alice, 1), makeAdd(bob, 1)})
 	s.runFor(2 * timeout)
 	requireEqual(s.script, "has_response", commit.Response != nil, true)
-	var violation error
 	if failure := commit.Response.GetError(); failure != nil {
-		violation = fmt.Errorf("error=%v with timeout=%v", failure, timeout)
+		t.Fatalf("error=%v with timeout=%v", failure, timeout)
 	}
-	testcheck.ExpectFailure(t, "Slow disks refuse commits whose timeout would suffice", violation)
 }
 
 // The congestion delay is zero while only one zone lags, but the election needs the slow follower's syncs.
@@ -59,5 +55,28 @@ func TestFailoverBesideOneSlowDiskIsNoUnavailableGroup(t *testing.T) {
 	s.submitGet(bob).awaitSuccess() // The two remaining replicas have elected a leader.
 	if failure := get.Response.GetError(); failure != nil {
 		t.Fatalf("error=%v after duration=%v, expected a value", failure, get.Completed-get.Submitted)
+	}
+}
+
+// With equal syncs, a transfer waits for the one in progress and for its own.
+func TestNoCommitOnSlowDisksIsRefusedWithATimeoutOfFourSyncs(t *testing.T) {
+	for _, syncDelay := range []time.Duration{250 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			s := startSlowScript(t)
+			for _, host := range s.cluster.Hosts {
+				host.FixedSyncDelay = syncDelay
+				s.heals = append(s.heals, func() { host.FixedSyncDelay = 0 })
+			}
+			s.runFor(10 * time.Second)
+			timeout := 4 * syncDelay
+			var commits []call
+			for ; len(commits) < 200; s.runFor(37 * time.Millisecond) {
+				commits = append(commits, s.submitTimedCommit(true, timeout, operations{makeAdd(alice, 1), makeAdd(bob, 1)}))
+			}
+			for _, commit := range commits {
+				commit.requireCommit()
+				commit.requireLatency(0, timeout)
+			}
+		})
 	}
 }
