@@ -1,6 +1,6 @@
-# A leader delays its acknowledgements for a follower behind a slow link
+# A leader delayed its acknowledgements for a follower behind a slow link
 
-**Open.** Found by a model that wrote none of the code, testing the [choice of relays](relay-choice-is-not-kept-current.md).
+**Found by** a model that wrote none of the code, testing the [choice of relays](relay-choice-is-not-kept-current.md).
 
 ## Symptom
 
@@ -13,11 +13,14 @@ With two nodes per zone, the link between a1 and b1 took 1 s each way, and the c
 Once the samples from before the fault have expired, a1 is never late for the leader b1. It stays the delegate of zone a, and the leader withholds
 its own acknowledgement from the coordinator a2. The link between a2 and b1 is fast, so the router selects no relay.
 
-## Suggested fix
+## Fix
 
-Limit the extension by the leader's round trip to the caller. That was not tried. A trial without any extension removed the test's failure,
-which confirms the cause, but it failed `TestDistantFollowerIsNotLateForItsOwnZone`.
+The extension is limited by the leader's round trip to the nearest recent caller in the follower's zone. A leader whose followers differ by 5 ms or more
+watches its callers, because only heartbeats measure a round trip. That costs it two heartbeats per second and busy coordinator.
+
+A trial without any extension failed `TestDistantFollowerIsNotLateForItsOwnZone`. So did the first version of the fix, which used a round trip from before
+the zone became distant: a node that nobody watches keeps its last one, and `movingMinimum` kept old samples for an epoch after a pause. Both now expire.
 
 ## Test
 
-`TestLeaderDoesNotWaitForAFollowerBehindASlowLink` is the expected failure. Its transfers are fast at first, and all 400 are late after the samples have expired.
+`TestLeaderDoesNotWaitForAFollowerBehindASlowLink` was the expected failure. All its 400 transfers were late after the samples had expired.

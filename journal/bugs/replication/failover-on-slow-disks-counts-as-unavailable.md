@@ -16,12 +16,9 @@ takes 2 s of such reports for a lost majority.
 That time grows by ten times the congestion delay, unless a majority of the group is suspected. The delay is zero in a healthy cluster and at most 1 s, so
 a congested group that responds but elects nobody is reported up to 10 s later. The original script then had no ambiguous commit, against 72 with v0.1.2.
 
-## What remains
-
-With syncs of 250 ms, the same tester saw 40% of the transfers fail at a timeout of 3 s, although none took over about 500 ms with a longer one.
-The round time counts four lags, each of which already has two syncs, and no commit continues with less than that. A lower estimate risks ambiguous commits
-in place of definite errors, and no replacement was tried.
+The same tester found that [slow disks refused commits](../transactions/slow-disks-refuse-commits.md), and a later one the
+[case of one slow disk](failover-beside-one-slow-disk-counts-as-unavailable.md).
 
 ## Test
 
-`TestFailoverOnSlowDisksIsNoUnavailableGroup` failed without the fix. `TestCommitOnSlowDisksSucceedsWithATwofoldTimeout` is the expected failure.
+`TestFailoverOnSlowDisksIsNoUnavailableGroup` failed without the fix.
