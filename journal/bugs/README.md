@@ -224,10 +224,11 @@ The [design decisions](../README.md) have their own index.
 - [A connected node declared itself isolated](network/connected-node-declares-itself-isolated.md)
 - [One slow link failed transfers that a cut link served](network/degraded-links-are-not-detected.md)
 - [A coordinator chose the slower of its link and its relay](network/relay-choice-is-not-kept-current.md)
-- [A leader delays its acknowledgements for a follower behind a slow link](network/leader-waits-for-a-follower-behind-a-slow-link.md)
+- [A leader delayed its acknowledgements for a follower behind a slow link](network/leader-waits-for-a-follower-behind-a-slow-link.md)
 - [Jitter aborted the open transactions of a Go client](clients/jitter-aborts-open-transactions.md)
 - [A failover on slow disks made commits ambiguous](replication/failover-on-slow-disks-counts-as-unavailable.md)
-- [A failover beside one slow disk makes commits ambiguous](replication/failover-beside-one-slow-disk-counts-as-unavailable.md)
+- [A failover beside one slow disk made commits ambiguous](replication/failover-beside-one-slow-disk-counts-as-unavailable.md)
+- [Slow disks refused commits whose timeout would have sufficed](transactions/slow-disks-refuse-commits.md)
 - [Brief jitter of a peer hid any later jitter or packet loss](replication/peer-jitter-counts-as-load.md)
 - [A node with packet loss kept its leases](network/packet-loss-is-not-detected.md)
 - [Failed handshakes counted as contact](network/failed-handshakes-count-as-contact.md)
