@@ -430,6 +430,7 @@ The [design decisions](../README.md) have their own index.
 - [The procedures for restarts failed on a standby](backup/standby-is-never-healthy.md)
 - [A failed export on standard output looked complete](backup/partial-export-looks-complete.md)
 - [An interim response ended a slow upload](backup/interim-response-ends-a-slow-upload.md)
+- [A TLS session ticket ended a slow upload](backup/session-ticket-ends-a-slow-upload.md)
 - [A server error after a long upload was not repeated](backup/server-error-after-a-long-upload-is-final.md)
 
 ## Access control

@@ -64,7 +64,7 @@ func OpenS3(location string, config S3Config) (Store, error) {
 		BaseEndpoint: &config.Endpoint, Region: config.Region, UsePathStyle: true, DisableS3ExpressSessionAuth: new(true),
 		Credentials: credentials,
 		HTTPClient:  newHTTPClient(config.RetryTimeout / idleTimeoutsPerRetryTimeout), Retryer: aws.NopRetryer{},
-		// The library sends a body without waiting for 100 Continue, which idleTimeoutConnection would take for the response to it.
+		// The library sends a body without waiting for 100 Continue, which responseObserver would take for the response to it.
 		ContinueHeaderThresholdBytes: -1,
 		// Not every server knows the newer checksums. PutObject sends Content-MD5.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,

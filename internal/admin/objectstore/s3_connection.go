@@ -2,8 +2,10 @@ package objectstore
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 )
@@ -23,7 +25,7 @@ func newHTTPClient(idleTimeout time.Duration) *http.Client {
 	dialer := &net.Dialer{Timeout: idleTimeout}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
+		Transport: responseObserver{&http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			MaxIdleConnsPerHost: maxIdleConnectionCount,
 			IdleConnTimeout:     idleTimeout / 2,
@@ -34,8 +36,28 @@ func newHTTPClient(idleTimeout time.Duration) *http.Client {
 				}
 				return &idleTimeoutConnection{Conn: connection, timeout: idleTimeout}, nil
 			},
-		},
+		}},
 	}
+}
+
+// responseObserver tells an idleTimeoutConnection when its request is answered. Input alone does not show that, because TLS has messages of its own.
+type responseObserver struct{ *http.Transport }
+
+func (o responseObserver) RoundTrip(request *http.Request) (*http.Response, error) {
+	var connection atomic.Pointer[idleTimeoutConnection]
+	trace := &httptrace.ClientTrace{
+		GotConn:              func(info httptrace.GotConnInfo) { connection.Store(unwrapConnection(info.Conn)) },
+		GotFirstResponseByte: func() { connection.Load().unansweredBytes.Store(0) },
+	}
+	return o.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+}
+
+// unwrapConnection removes the TLS layers of the server and of a proxy.
+func unwrapConnection(connection net.Conn) *idleTimeoutConnection {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		return unwrapConnection(secured.NetConn())
+	}
+	return connection.(*idleTimeoutConnection)
 }
 
 // idleTimeoutConnection fails once no byte has moved in either direction for timeout. The buffers of
@@ -43,7 +65,7 @@ func newHTTPClient(idleTimeout time.Duration) *http.Client {
 type idleTimeoutConnection struct {
 	net.Conn
 	timeout time.Duration
-	// unansweredBytes were written since the latest read.
+	// unansweredBytes were written since the latest response.
 	unansweredBytes atomic.Int64
 }
 
@@ -54,9 +76,7 @@ func (c *idleTimeoutConnection) extendDeadline() {
 
 func (c *idleTimeoutConnection) Read(buffer []byte) (int, error) {
 	c.extendDeadline()
-	byteCount, err := c.Conn.Read(buffer)
-	c.unansweredBytes.Store(0)
-	return byteCount, err
+	return c.Conn.Read(buffer)
 }
 
 func (c *idleTimeoutConnection) Write(buffer []byte) (int, error) {

@@ -26,3 +26,8 @@ It leaves with the next output, so the connection still has one writer.
 **Costs and limits.** A client that ignores a status can upload its stream's window for 1 s longer, which the node discards. Each gRPC call has one more map entry; the direct stream has none.
 A call that expires after its response headers still gets a reset, because its last message may be incomplete. If a peer lowers its header table size, and an expiry is the
 next response, that block lacks the size update. nginx accepts that; a strict decoder would close the connection.
+
+## A canceled transaction committed
+
+**Found by** a model that wrote none of the code, testing the clients of v0.2.0. The lost status was not only a matter of availability: behind HAProxy, Python took an operator's
+cancellation for lost contact, retried, and committed in 19 of 20 runs. With the fix, the finder's script has 0 of 15 in Python and in TypeScript.
