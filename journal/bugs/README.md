@@ -361,6 +361,7 @@ The [design decisions](../README.md) have their own index.
 - [A slow upload never committed](clients/slow-upload-never-commits.md)
 - [Small calls timed out behind an upload if no connection was free](clients/small-calls-time-out-behind-an-upload.md)
 - [Steps behind a lock wait counted as a slow client](clients/steps-behind-a-lock-wait-count-as-a-slow-client.md)
+- [Python and TypeScript never committed a scan of a hot span](clients/python-and-typescript-retries-take-no-lock.md)
 - [Python committed twice after an error in a signal handler](clients/python-commits-twice-after-a-handler-error.md)
 - [Python with TLS stayed slow behind a name with silent addresses](clients/python-retries-silent-addresses.md)
 - [Stream resets misled nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)

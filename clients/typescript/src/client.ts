@@ -3,7 +3,7 @@ import { credentials } from "@grpc/grpc-js";
 import { Backoff } from "./backoff";
 import { CallQueue, QueueTimeoutError } from "./call_queue";
 import { type ChangeEvent, type ChangeOptions, readChanges } from "./change_feed";
-import { AmbiguousCommitError, isRetryable, RequestError, TransportError, UnavailableError } from "./errors";
+import { AmbiguousCommitError, ConflictError, isRetryable, RequestError, TransportError, UnavailableError } from "./errors";
 import {
   CommitBatchRequest,
   type CommitResponse,
@@ -198,6 +198,7 @@ export class Client {
         if (error instanceof QueueTimeoutError) throw error;
         if (error instanceof UnavailableError) node.transactionIds.discardIdentity();
         if (!(error instanceof RequestError) || !isRetryable(error)) throw error;
+        if (error instanceof ConflictError) limits.retryLocks.recordConflict(error.detail.key);
         priority = error.detail.priority || priority;
         wasUnavailable ||= error instanceof UnavailableError;
         const canRetry = await this.backoff.waitForRetry(limits, attemptCount, error instanceof UnavailableError);

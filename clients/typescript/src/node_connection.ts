@@ -3,6 +3,7 @@ import { checkMessageSize, convertError, maxMessageBytes, TransportError } from 
 import { type GetClusterResponse, KeyValueService } from "./generated/parakv/v1/key_value";
 import { HealthRequest, HealthResponse, ServingStatus } from "./generated/parakv/v1/standard_messages";
 import type { CredentialsFactory } from "./tls";
+import { RetryLocks } from "./retry_locks";
 import { TransactionIdSource } from "./transaction_id";
 
 export const tickMilliseconds = 100;
@@ -39,6 +40,7 @@ export class CallLimits {
   uploadMilliseconds = 0;
   /** A value of performance.now(), which steps of the wall clock do not affect. */
   readonly deadline: number;
+  readonly retryLocks = new RetryLocks();
 
   constructor(timeoutMilliseconds: number) {
     this.deadline = performance.now() + timeoutMilliseconds;

@@ -51,12 +51,14 @@ export class TransactionStream implements Transaction {
   ) {}
 
   async getRows(keys: Bytes[], options: { forUpdate?: boolean } = {}): Promise<Row[]> {
-    const response = await this.runStep(() => this.sendStep({ get: GetRequest.create({ keys: keys.map(encodeBytes), forUpdate: options.forUpdate }) }));
+    const response = await this.runStep(() =>
+      this.sendStep({ get: this.limits.retryLocks.markGet(GetRequest.create({ keys: keys.map(encodeBytes), forUpdate: options.forUpdate })) }),
+    );
     return response.get!.rows;
   }
 
   scanRows(options: ScanOptions): AsyncGenerator<Row> {
-    return this.runStep(() => scanPages(options, async (scan) => (await this.runStep(() => this.sendStep({ scan }))).scan!));
+    return this.runStep(() => scanPages(options, async (scan) => (await this.runStep(() => this.sendStep({ scan: this.limits.retryLocks.markScan(scan) }))).scan!));
   }
 
   addOperations(...operations: Operation[]): void {

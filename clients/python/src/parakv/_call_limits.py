@@ -5,6 +5,7 @@ import time
 from google.protobuf.message import Message
 
 from parakv._errors import LimitExceededError, RequestError
+from parakv._retry_locks import RetryLocks
 from parakv.v1 import key_value_pb2 as api
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -14,7 +15,7 @@ _UPLOAD_SECONDS_PER_BYTE = 10 / (1 << 20)
 
 
 class CallLimits:
-    """The limits that all attempts of a call share. timeout_seconds may be infinite."""
+    """The limits and the state that all attempts of a call share. timeout_seconds may be infinite."""
 
     def __init__(self, timeout_seconds: float) -> None:
         self.deadline = time.monotonic() + timeout_seconds
@@ -24,6 +25,7 @@ class CallLimits:
         self.upload_seconds = 0.0
         # The ID of the attempt that may have committed.
         self.commit_id = b""
+        self.retry_locks = RetryLocks()
 
     def set_origin(self, error: RequestError) -> RequestError:
         """Mark error as this call's. Only such an error is retried, or proves that a commit has failed."""

@@ -268,6 +268,8 @@ class Client:
                     raise
                 if isinstance(error, UnavailableError):
                     node.transaction_ids.discard_identity()
+                else:
+                    limits.retry_locks.record_conflict(error.key)
                 max_backoff_seconds = min(2 * max_backoff_seconds, _MAX_BACKOFF_SECONDS)
                 backoff_seconds = random.uniform(0, max_backoff_seconds)
                 if backoff_seconds >= limits.get_remaining_seconds():

@@ -108,6 +108,7 @@ class TransactionStream:
             self._check_open()
             if not self._step_lock.acquire(blocking=False):
                 raise RuntimeError("the transaction was used by two threads at once")
+            self._limits.retry_locks.mark_read(step)
             response = self._send_step(step)
             self._step_lock.release()
             return response
