@@ -42,10 +42,9 @@ func (p *page) startTimers(r *reader) {
 
 // isSmall reports whether the page's next window, of rangeCount ranges, stays outside the bulk lane.
 func (p *page) isSmall(rangeCount, smallBytes int) bool {
-	hasFewRanges := rangeCount == 1 || (rangeCount <= maxWindowGrowth && p.maxRowCount <= maxShareKeyCount)
 	// The rest of a page that barely exceeds a small result would otherwise yield to commits, and its first rows might be read in vain.
 	isNearlyFull := p.byteCount < 2*smallBytes && p.estimateRemainingBytes() <= rangeSlackFactor*smallBytes
-	return hasFewRanges && (p.byteCount < smallBytes || isNearlyFull) && p.largestRowBytes <= smallBytes
+	return rangeCount <= maxWindowGrowth && (p.byteCount < smallBytes || isNearlyFull) && p.largestRowBytes <= smallBytes
 }
 
 // estimateRemainingBytes returns rangeSlackFactor times the size of the rows that the page's limit still

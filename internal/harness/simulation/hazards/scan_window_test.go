@@ -145,3 +145,16 @@ func TestScanReadsSmallRangesInParallelIfItsWindowExceedsTheLane(t *testing.T) {
 		requireBelow(s, "round_trip_count", roundTripCount, windowRangeCount/minRangesPerRoundTrip)
 	}
 }
+
+func TestSmallScanOfSeveralRangesNeedsNoReservationWithoutALimit(t *testing.T) {
+	const rangeCount, scanCount = 16, 50
+	s := startScriptWith(t, simulation.Config{})
+	s.writeWindowRows([]int{8})
+	span := &parakvv1.Span{Start: []byte(makeRangeStartKey(emptyRangeCount)), End: []byte(makeRangeStartKey(emptyRangeCount + rangeCount))}
+	for _, limit := range []uint32{0, 1000} {
+		for _, scan := range s.submitScans(scanCount, &parakvv1.ScanRequest{Span: span, Limit: limit}) {
+			requireEqual(s, "row_count", len(scan.awaitPage().Rows), rangeCount)
+		}
+	}
+	s.requireEventCount("large_read_queued", 0)
+}
