@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -21,6 +23,8 @@ const (
 	// approvalInterval separates the approvals of different replicas. It covers
 	// approvalLifetime and the expiry of the promise of a node that has left.
 	approvalInterval = 1500 * time.Millisecond
+	// replacementOrderPeriod covers approvalInterval and the 10 s for which an approved node waits for its requests.
+	replacementOrderPeriod = 12 * time.Second
 )
 
 // replacement is a replica's part in the replacement of log-only replicas.
@@ -117,10 +121,21 @@ func (r *Replica) canReplaceLogOnlyReplica(logOnlyReplica kv.ReplicaID) bool {
 		if node := r.context.Directory.FindNode(id.Node()); id != logOnlyReplica && node != nil && node.State == directory.NodeDraining {
 			return true // The operator may stop it at any moment.
 		}
-		// All groups prefer the lower node ID, so two log-only replicas do not wait for each other.
-		hasPriority := r.isKnownLogOnly(id) && id.Node() < logOnlyReplica.Node()
+		hasPriority := r.isKnownLogOnly(id) && precedesInReplacement(id.Node(), logOnlyReplica.Node(), r.context.Clock.Peek())
 		return id != r.id && id != logOnlyReplica && (hasPriority || !r.isHealthy(r.findFollower(id)))
 	})
+}
+
+// precedesInReplacement is the same order in all groups, so two log-only nodes do not wait for each other. It changes
+// with cluster time, because the first node may be unable to leave another group. Every second period
+// reverses the order of the previous one. Only progress depends on this order: approvalInterval excludes two approvals.
+func precedesInReplacement(node, other kv.NodeID, now hlc.Timestamp) bool {
+	period := now.Microseconds() / uint64(replacementOrderPeriod.Microseconds())
+	mask := rand.NewPCG(period/2, 0).Uint64()
+	if period%2 == 1 {
+		mask = ^mask
+	}
+	return uint64(node)^mask < uint64(other)^mask
 }
 
 func (r *Replica) handleReplacementApproval(approval *wire.ReplacementApproval) {

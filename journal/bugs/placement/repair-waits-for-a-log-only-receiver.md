@@ -15,5 +15,15 @@ the lower node ID.
 
 **Cost.** A running node cannot be decommissioned while the only other node of its zone is log-only.
 
-**Not covered.** Without a third node in that zone, the cycle remains until one is added. `TestRepairFinishesIfItsOnlyReceiverIsLogOnly` is the expected failure, and requires that an added node ends it.
-Letting node 4 leave first was not tried: its leaders would have to learn that node 2 is blocked in other groups, and that order is what keeps two log-only nodes from waiting for each other.
+## Without a third node in the zone
+
+The cycle remained, because node 4 always waited for the lower node ID. That order only keeps two log-only nodes from waiting for each other. Safety comes from the interval between a leader's approvals of different replicas.
+
+**Fix.** The order changes every 12 s of cluster time, so all leaders still agree without a message. Every second period reverses the previous one, so each of two nodes is first within 24 s.
+The orders of the other periods vary, so that one of three can precede both others.
+
+**Rejected.** A timeout at each leader would start at different times, and two leaders could then prefer different nodes forever.
+
+**Test.** `TestRepairFinishesIfItsOnlyReceiverIsLogOnly` was the expected failure. With four processes, the decommission took 8 s, and had not finished after 60 s with v0.2.0.
+
+**Cost.** A change of the order delays a replacement by 1.5 s. While leaders of an earlier release run, two log-only nodes may progress only in the periods that prefer the lower ID.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
@@ -42,8 +41,6 @@ func TestRepairFinishesIfItsOnlyReceiverIsLogOnly(t *testing.T) {
 	s := startScript(t)
 	s.coordinator.Destroy()
 	awaitDecommission := s.loseNodeBesideTwoLogOnlyNodes()
-	testcheck.ExpectFailure(t, "Two damaged tables can block the repair of a dead node", awaitDecommission())
-	s.cluster.AddHost(s.coordinator.Zone)
 	s.requireSuccess(awaitDecommission())
 	s.waitUntilConverged()
 	s.requireBalances(100, 100)
