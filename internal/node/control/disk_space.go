@@ -39,7 +39,7 @@ type DiskMonitor struct {
 	freeBytes                   atomic.Uint64
 	isChecking, isCheckpointing bool
 	nextCheckAt                 time.Duration
-	// maxUnflushedBytes in the log start a check before nextCheckAt.
+	// maxUnflushedBytes start a check before nextCheckAt.
 	maxUnflushedBytes uint64
 	// spacePressure and maxGroupLockBytes are the results of the latest check.
 	maxGroupLockBytes uint32
@@ -78,7 +78,7 @@ func (m *DiskMonitor) GetFreeBytes() uint64 { return m.freeBytes.Load() }
 // UpdateStoragePressure reports the pressure to the liveness tracker, and measures the disk if that is due.
 func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 	m.publishPressure()
-	if m.readDiskUsage == nil || m.isChecking || !m.isCheckDue(m.loop.Now, checkpointer.CountUnflushedLogBytes()) {
+	if m.readDiskUsage == nil || m.isChecking || !m.isCheckDue(m.loop.Now, m.countUnflushedBytes(checkpointer)) {
 		return
 	}
 	m.isChecking = true
@@ -97,13 +97,18 @@ func (m *DiskMonitor) UpdateStoragePressure(checkpointer *Checkpointer) {
 		m.observeDiskSpace(checkpointer, diskSpace{
 			freeBytes:      usage.AvailBytes,
 			reservedBytes:  computeReservedBytes(m.loop.Store.GetWorkingSpaceBytes(), usage.TotalBytes),
-			unflushedBytes: max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes()),
+			unflushedBytes: m.countUnflushedBytes(checkpointer),
 		})
 	})
 }
 
-func (m *DiskMonitor) isCheckDue(now time.Duration, unflushedLogBytes uint64) bool {
-	return now >= m.nextCheckAt || unflushedLogBytes >= m.maxUnflushedBytes
+// countUnflushedBytes includes the rows of copies, which bypass the log.
+func (m *DiskMonitor) countUnflushedBytes(checkpointer *Checkpointer) uint64 {
+	return max(checkpointer.CountUnflushedLogBytes(), m.loop.Store.CountBufferedBytes())
+}
+
+func (m *DiskMonitor) isCheckDue(now time.Duration, unflushedBytes uint64) bool {
+	return now >= m.nextCheckAt || unflushedBytes >= m.maxUnflushedBytes
 }
 
 func (m *DiskMonitor) publishPressure() {

@@ -318,6 +318,7 @@ func (r *Replica) observeRole() {
 
 // Propose implements leaseholder.Replica.
 func (r *Replica) Propose(data []byte, acknowledgements []wire.Acknowledgement) {
+	r.suspendBeforeLargeLocks()
 	if !r.trySteadyProposal(data) {
 		if err := r.replayAndGetRaft().Propose(data); err != nil {
 			panic(fmt.Errorf("group %d dropped a proposal of its leaseholder: %w", r.group, err))

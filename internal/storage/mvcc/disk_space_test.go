@@ -154,7 +154,7 @@ func TestFlushSurvivesATransientLackOfSpace(t *testing.T) {
 	session.Put([]byte("key"), makeVersion(1, "value"))
 	session.Commit()
 	isFull.Store(true)
-	testcheck.ExpectFailure(t, "Large deletes can end a node with a small full disk", store.Flush())
+	requireNoError(t, store.Flush())
 }
 
 func TestMergeOfALargeCheckpointWaitsForSpace(t *testing.T) {

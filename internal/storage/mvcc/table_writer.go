@@ -48,7 +48,7 @@ func (s *Store) createTable(target tier, waitForWrite func(byteCount int)) (*tab
 		return nil, fmt.Errorf("create table path=%q: %w", w.path, err)
 	}
 	pacedBytes := 0
-	w.file = tablefs.NewPacedFile(file, func(pieceBytes int) {
+	w.file = tablefs.NewPacedFile(spaceWaitingFile{file, s}, func(pieceBytes int) {
 		if waitForWrite != nil {
 			waitForWrite(max(pieceBytes, w.rowBytes-pacedBytes))
 			pacedBytes = w.rowBytes

@@ -108,6 +108,9 @@ func (l *Leaseholder) redirectDelayedRequests() {
 	clear(l.delayed[:])
 }
 
+// CountLockBytes returns the size of the Prepares whose transactions still have their locks.
+func (l *Leaseholder) CountLockBytes() int { return l.lockBytes }
+
 func (l *Leaseholder) addLockBytes(p *participant, byteCount int) {
 	p.lockBytes += byteCount
 	l.lockBytes += byteCount
