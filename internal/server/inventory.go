@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
 
@@ -65,9 +67,15 @@ func (s *Server) writeInventory(files []inventoryFile) error {
 }
 
 // checkInventory rejects a copy that lacks part of a cleanly stopped original.
-func (d dataDirectory) checkInventory() (isUnverifiedCopy bool, err error) {
+func (d dataDirectory) checkInventory(fileSystem vfs.FS) (isUnverifiedCopy bool, err error) {
 	path := d.getPath(inventoryFileName)
-	content, err := os.ReadFile(path)
+	content, err := readFile(fileSystem, path)
+	if mvcc.IsUnreadable(err) {
+		// Only a copy needs the inventory, and each start replaces it.
+		if isCopy, copyErr := raftlog.IsCopy(d.getLogPath()); copyErr == nil && !isCopy && d.hasLog() {
+			return false, nil
+		}
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
@@ -88,6 +96,15 @@ func (d dataDirectory) checkInventory() (isUnverifiedCopy bool, err error) {
 		}
 	}
 	return !stored.IsUninitialized, nil
+}
+
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 // recordDataFiles requires the store and the log to be closed.

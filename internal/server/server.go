@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 
@@ -94,7 +95,7 @@ func (s *Server) acquireResources() error {
 	if err := s.dataDirectory.checkMembership(); err != nil {
 		return err
 	}
-	if s.isUnverifiedCopy, err = s.dataDirectory.checkInventory(); err != nil {
+	if s.isUnverifiedCopy, err = s.dataDirectory.checkInventory(cmp.Or(s.config.FS, vfs.Default)); err != nil {
 		return err
 	}
 	if s.listener, err = net.ListenTCP("tcp", address); err != nil {

@@ -24,8 +24,11 @@ func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 	var transientAt time.Time
 	for ctx.Err() == nil {
 		cause := s.runStore(ctx)
-		if (!errors.Is(cause, mvcc.ErrCorrupt) && mvcc.FindUnreadableTable(cause) == "") || s.isUnverifiedCopy {
+		if s.isUnverifiedCopy {
 			return cause
+		}
+		if !errors.Is(cause, mvcc.ErrCorrupt) && mvcc.FindUnreadableTable(cause) == "" {
+			return s.classifyUnreadableFile(ctx, cause)
 		}
 		isRepaired, err := s.repairTables(ctx, cause)
 		switch {

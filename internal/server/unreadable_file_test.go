@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -41,22 +39,78 @@ func TestUnreadableFileOnAWorkingDiskCountsAsDamaged(t *testing.T) {
 		t.Run(namePart, func(t *testing.T) {
 			t.Parallel()
 			cluster := startClusterWithData(t, servertest.Options{})
+			waitForFullReplication(t, cluster)
 			requireNoError(t, cluster.StopNode(0))
-			config := *cluster.GetConfig(0)
-			config.FS = makeFailingReadFS(func(path string) bool {
-				return strings.Contains(filepath.Base(path), namePart) && !hasQuarantinedData(config.DataDirectory)
-			})
-			restarted, err := server.Listen(config)
-			requireNoError(t, err)
-			// A node that recovers runs until the timeout, and returns no error.
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-			defer cancel()
-			if err = restarted.Run(ctx); err != nil && !errors.Is(err, syscall.EIO) {
-				t.Fatalf("error=%v, expected EIO", err)
+			config := makeFileUnreadable(cluster, 0, namePart)
+			requireNoError(t, cluster.RestartNode(0))
+			node := connectNode(t, cluster.Endpoints[0])
+			node.waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.NodeId > 3 })
+			waitForFullReplication(t, cluster)
+			node.requireValue(durableKey, "v")
+			if !hasQuarantinedData(config.DataDirectory) {
+				t.Error("the former data is in no quarantine")
 			}
-			testcheck.ExpectFailure(t, "An unreadable file other than a table ends its node at each start", err)
+			requireNoError(t, cluster.StopNode(0))
 		})
 	}
+}
+
+// makeFileUnreadable affects the next start of the node at index, until that has quarantined its data.
+func makeFileUnreadable(cluster *servertest.Cluster, index int, namePart string) *server.Config {
+	config := cluster.GetConfig(index)
+	directory := config.DataDirectory
+	config.FS = makeFailingReadFS(func(path string) bool {
+		return strings.Contains(filepath.Base(path), namePart) && !hasQuarantinedData(directory)
+	})
+	return config
+}
+
+func TestTwoNodesWithUnreadableLogsKeepTheirData(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithData(t, servertest.Options{})
+	requireNoError(t, errors.Join(cluster.StopNode(0), cluster.StopNode(1)))
+	for index := range 2 {
+		makeFileUnreadable(cluster, index, ".segment")
+		requireNoError(t, cluster.RestartNode(index))
+	}
+	for index := range 2 {
+		config := cluster.GetConfig(index)
+		if err := cluster.WaitForExit(index); !errors.Is(err, syscall.EIO) || hasQuarantinedData(config.DataDirectory) {
+			t.Fatalf("index=%d: error=%v, expected EIO and no quarantine", index, err)
+		}
+		config.FS = nil
+	}
+	requireNoError(t, errors.Join(cluster.RestartNode(0), cluster.RestartNode(1), cluster.WaitUntilReady()))
+	connectNode(t, cluster.Endpoints[0]).requireValue(durableKey, "v")
+}
+
+func TestNodeWithAnUnreadableInventoryKeepsItsID(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithData(t, servertest.Options{})
+	formerID := connectNode(t, cluster.Endpoints[0]).getNodeID()
+	requireNoError(t, cluster.StopNode(0))
+	makeFileUnreadable(cluster, 0, "INVENTORY")
+	requireNoError(t, cluster.RestartNode(0))
+	connectNode(t, cluster.Endpoints[0]).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.NodeId == formerID })
+}
+
+func TestNodeWithADamagedDirectoryStarts(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithData(t, servertest.Options{})
+	requireNoError(t, cluster.StopNode(0))
+	config := cluster.GetConfig(0)
+	storePath := filepath.Join(config.DataDirectory, "store")
+	config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Path == storePath {
+			return &fs.PathError{Op: "open", Path: storePath, Err: syscall.EBADMSG}
+		}
+		return nil
+	}))
+	err := cluster.RestartNode(0)
+	if err != nil && !errors.Is(err, syscall.EBADMSG) {
+		t.Fatalf("error=%v, expected EBADMSG", err)
+	}
+	testcheck.ExpectFailure(t, "A damaged directory ends its node at each start", err)
 }
 
 func TestBriefOrDiskWideReadFailureKeepsTheData(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -25,6 +26,9 @@ const (
 	probeBytes              = 4 << 10
 	maxProbedTableCount     = 9
 )
+
+// IsUnreadable reports whether err may mean a bad sector, or damaged metadata of the file system.
+func IsUnreadable(err error) bool { return tablefs.IsUnreadable(err) }
 
 // FindUnreadableTable returns the path of the table whose read has failed a store with cause, or an empty string.
 func FindUnreadableTable(cause error) string {
@@ -62,6 +66,24 @@ func RetryUnreadableTable(ctx context.Context, options Options, path string) (is
 		return false, fmt.Errorf("reads of table path=%s failed at varying offsets in attempt_count=%d: %w", path, unreadableAttemptCount, syscall.EIO)
 	}
 	return false, fmt.Errorf("%w: table path=%s was unreadable at offset=%d in attempt_count=%d", ErrCorrupt, path, pageOffset, unreadableAttemptCount)
+}
+
+// IsFilePermanentlyUnreadable takes the failure of a file in or beside a closed store. It reports whether the same
+// page fails in each attempt, while the file's directory and the rest of the disk work.
+func IsFilePermanentlyUnreadable(ctx context.Context, options Options, failure *os.PathError) bool {
+	if !tablefs.IsUnreadable(failure) {
+		return false
+	}
+	options = options.applyDefaults()
+	pageOffset, isPersistent := findUnreadablePage(options.FS, failure.Path)
+	for attempt := 0; isPersistent && attempt < unreadableAttemptCount; attempt++ {
+		_, err := options.FS.List(options.FS.PathDir(failure.Path))
+		if cmp.Or(err, probeDisk(options), probeOtherTables(options, failure.Path)) != nil || timers.SleepFor(ctx, unreadableRetryInterval) != nil {
+			return false
+		}
+		isPersistent = tablefs.IsUnreadable(readUncachedPage(options.FS, failure.Path, pageOffset))
+	}
+	return isPersistent
 }
 
 // findUnreadablePage returns the lowest such page, which is at offset 0 if the file cannot be opened.

@@ -9,6 +9,6 @@ Found by a model that wrote none of the code, testing [the recovery from unreada
 **Fix.** A read error in a file other than a table ends the node with its data unchanged, as it did before. The retry of a table had the same flaw, so a table counts as damaged only if
 the same page of 4 KiB fails in all ten attempts.
 
-**Tests.** `TestRandomReadErrorsAreNoCorruption` fails without the fix. `TestUnreadableFileOnAWorkingDiskCountsAsDamaged` requires the exit for other files, as an expected failure.
+**Tests.** `TestRandomReadErrorsAreNoCorruption` fails without the fix.
 
-**Cost.** A bad sector in such a file keeps its node down until an operator acts.
+**Cost.** A bad sector in such a file kept its node down, until [a later fix](unreadable-file-ends-node-at-each-start.md) made the quarantine depend on the other nodes.

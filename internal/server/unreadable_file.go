@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+)
+
+// A read error can end, so unlike a wrong checksum it does not prove that data is lost. A node gives up a store or
+// a log with an unreadable file only if all groups serve without it, and all other nodes have their rows. Nodes that
+// share an outage of their disks therefore all keep their data.
+
+// classifyUnreadableFile returns an error that matches node.ErrDataLoss if cause is a lasting read error
+// in a file of the closed store or log, and no group needs this node. Otherwise the result matches cause.
+func (s *Server) classifyUnreadableFile(ctx context.Context, cause error) error {
+	failed, hasPath := errors.AsType[*fs.PathError](cause)
+	if !hasPath || !slices.Contains([]string{s.dataDirectory.getStorePath(), s.dataDirectory.getLogPath()}, filepath.Dir(failed.Path)) {
+		return cause
+	}
+	if !mvcc.IsFilePermanentlyUnreadable(ctx, s.getStoreOptions(), failed) {
+		return cause
+	}
+	if err := s.checkClusterWithoutNode(ctx); err != nil {
+		return fmt.Errorf("%w; the data is kept, because the cluster may need it: %s", cause, err.Error())
+	}
+	return fmt.Errorf("%w: a file stays unreadable on a working disk: %w", node.ErrDataLoss, cause)
+}
+
+// checkClusterWithoutNode asks the nodes of the peer cache for the state of their cluster.
+func (s *Server) checkClusterWithoutNode(ctx context.Context) error {
+	cached, err := s.dataDirectory.readPeerCache()
+	if err != nil {
+		return err
+	}
+	pool := &adminclient.Pool{Credentials: s.credentials}
+	defer pool.Close()
+	peerAddresses := slices.DeleteFunc(cached.Addresses, func(address string) bool { return address == s.address })
+	if len(peerAddresses) == 0 {
+		return errors.New("the peer cache lists no other node")
+	}
+	report, err := clusterstatus.Collect(ctx, pool, peerAddresses, 0)
+	if err != nil {
+		return err
+	}
+	return checkReportWithoutNode(report, cached.ID, s.address)
+}
+
+// checkReportWithoutNode returns nil if the cluster with clusterID lacks nothing but its member at ownAddress.
+func checkReportWithoutNode(report *clusterstatus.Report, clusterID uint64, ownAddress string) error {
+	if expected := fmt.Sprintf("%016x", clusterID); report.ClusterID != expected {
+		return fmt.Errorf("the peers have cluster_id=%q, expected %s", report.ClusterID, expected)
+	}
+	if len(report.UnavailableGroups) > 0 {
+		return fmt.Errorf("unavailable_group_count=%d", len(report.UnavailableGroups))
+	}
+	for _, member := range report.Nodes {
+		isIntact := member.State == clusterstatus.NodeStateUp && !member.HasLostRows && !member.IsCatchingUp && !member.IsStalled && member.Transition == ""
+		if member.IsAbandoned || !isIntact && member.Address != ownAddress {
+			return fmt.Errorf("node_id=%d has state=%s and has_lost_rows=%t", member.NodeID, member.DescribeState(), member.HasLostRows)
+		}
+	}
+	return nil
+}
