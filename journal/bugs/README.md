@@ -192,7 +192,7 @@ The [design decisions](../README.md) have their own index.
 - [Transfers to an exhausted log locked keys of healthy groups](storage/exhausted-log-locks-healthy-groups.md)
 - [A full log-only replica kept growing](storage/full-log-only-replica-keeps-growing.md)
 - [Intermittent read errors made all nodes quarantine intact data](storage/intermittent-read-errors-quarantine-all-nodes.md)
-- [Large deletes can end a node with a small full disk](storage/large-deletes-exit-one-full-node.md)
+- [Large deletes ended a node with a small full disk](storage/large-deletes-exit-one-full-node.md)
 - [A misdirected write passed the checksums of a table](storage/misdirected-table-write-passes-checksums.md)
 - [The offset sample of a table took 1 MiB with long keys](storage/offset-samples-of-long-keys.md)
 - [One exhausted disk refused writes under load](storage/one-exhausted-disk-refuses-writes-under-load.md)
@@ -211,7 +211,7 @@ The [design decisions](../README.md) have their own index.
 - [The store restarted for each damaged table](storage/store-restarts-for-each-damaged-table.md)
 - [Two exhausted voters served no reads](storage/two-exhausted-voters-serve-no-reads.md)
 - [The queue of preloads had no limit](storage/unbounded-preload-queue.md)
-- [An unreadable file ends its node at each start](storage/unreadable-file-ends-node-at-each-start.md)
+- [An unreadable file ended its node at each start](storage/unreadable-file-ends-node-at-each-start.md)
 - [An unreadable table ended its node at each start](storage/unreadable-table-ends-node-at-each-start.md)
 - [A replica copy omitted rows beside large values](storage/copy-omits-rows-beside-large-values.md)
 - [A software error discarded an intact store](storage/software-error-discards-an-intact-store.md)
@@ -219,6 +219,7 @@ The [design decisions](../README.md) have their own index.
 - [The merge of one key's history filled the disk](storage/merge-of-one-key-fills-the-disk.md)
 - [Garbage merges kept the old disks full during growth](storage/garbage-merges-keep-old-disks-full.md)
 - [Small tables without overlap were never merged](storage/small-tables-are-never-merged.md)
+- [A slow merge delayed garbage collection](storage/slow-merge-delays-garbage-collection.md)
 
 ## Peer network
 

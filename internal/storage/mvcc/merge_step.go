@@ -195,7 +195,7 @@ func (m *mergeStep) countReadBytes(byteCount int) error {
 
 // waitForRead paces the merges by their input, so that garbage is not read at full speed.
 func (m *mergeStep) waitForRead(byteCount int) {
-	m.waitForMergeRead(m.pacer, m.ingestion, byteCount*m.concurrentCount)
+	m.waitForMergeRead(m.pacer, m.ingestion, m.filter.plan, byteCount*m.concurrentCount)
 }
 
 func (m *mergeStep) writeRow(key, value []byte) (err error) {

@@ -116,7 +116,7 @@ func (s *Store) mergeOnce() (hasMerged bool, err error) {
 		sources, readBytes, err = s.mergeSections(layout, sources, s.getMaxMergeCount(totalRate))
 	}
 	fixedCostBytes := ingestionCostBytes + listingCostBytesPerTable*len(layout.tables)
-	s.waitForMergeRead(&m.pacers[0], s.ingestionLocks[upperTier], fixedCostBytes)
+	s.waitForMergeRead(&m.pacers[0], s.ingestionLocks[upperTier], plan, fixedCostBytes)
 	for _, source := range sources {
 		costBytes := float64(readBytes[source] + fixedCostBytes)
 		for index, rate := range rates {
@@ -156,8 +156,8 @@ func (m *merger) rankSources(rates [sourceCount]float64) (sources []int) {
 	return sources
 }
 
-// waitForMergeRead ends early if a flush needs lock.
-func (s *Store) waitForMergeRead(pacer *bytePacer, lock *ingestionLock, byteCount int) {
+// waitForMergeRead ends early if a flush needs lock. plan is the one with which the merge began.
+func (s *Store) waitForMergeRead(pacer *bytePacer, lock *ingestionLock, plan *collectionPlan, byteCount int) {
 	if s.options.MergesSynchronously || s.isSpaceUrgent.Load() || lock.isFlushWaiting() {
 		return
 	}
@@ -165,6 +165,10 @@ func (s *Store) waitForMergeRead(pacer *bytePacer, lock *ingestionLock, byteCoun
 	_, totalRate := s.listMergeRates(layout)
 	// One piece per second bounds how long a merge overlooks a full disk or a higher rate.
 	bytesPerSecond := max(totalRate*s.getMergeShare(layout), s.getMinMergeRate(), tablefs.PieceBytes)
+	if plan != s.collectionPlan.Load() {
+		// Only the next round sees the garbage of the new plan.
+		bytesPerSecond = max(bytesPerSecond, minMergeBytesPerSecond)
+	}
 	if wait := pacer.reserveBytes(byteCount, bytesPerSecond); wait > 0 {
 		select {
 		case <-time.After(wait):
