@@ -28,3 +28,7 @@ free space, but no source can tell their size without reading them.
 Three other designs were rejected without a run. Sending it the entries that fit spends its last space on puts, which never returns. Sending it only the deletions frees nothing,
 because a replica with a row gap must not collect. Clearing its rows always works, but gives up a third copy without an operator, who can do the same by emptying the node.
 A later build suspended a follower only once it was scarce. With 30 of 256 MiB free on one node, its groups then refused all of 600 puts, because those would reach an exhausted disk. That is the original bug, so it was not kept.
+
+A later review built nothing either. Resuming the node once its missed entries include deletes would pass the test, but works only while the leader still has those entries, at most 128 MiB.
+In general the node must store the surviving puts that it missed before its gap closes, and it may collect only after that. If those exceed its free space, every order of whole-group steps fails.
+A fix therefore has to collect within the completed intervals of a copy, and to fetch first the intervals that shrink. Dropping a deletion too early there would bring a deleted row back, so it needs a design and a model check of its own.

@@ -24,3 +24,7 @@ The third condition is needed because a log-only voter also counts as current. A
 **Limit.** A quarantine after a rollback or a damaged manifest has no approval, and may have commits that the group lacks. It stays even on a full disk, as does one whose peers have since been replaced.
 So does the first of two log-only nodes, as a model that tested this fix found: only one other copy of its rows exists. An operator must then move it.
 `TestRebuildFitsBesideAQuarantineThatMustStay` is the expected failure.
+
+**Why that stays.** The two stores do not fit together, so the old one would have to go before the new one is complete. Beside a second damaged node, that leaves the rows on one disk for the whole rebuild, where the quarantine
+still had nearly all of them. After a rollback or a damaged log, the node cannot read how far its log reached, so nothing shows that the peers have all of its commits. Healthy peers do not show it, because
+a peer's own loss [can be undetectable](../recovery/run-number-guard-fails-open.md). Either deletion is irreversible, and gains only time that an operator can gain by moving the directory.

@@ -10,3 +10,7 @@ Open. Found by a model that wrote none of the code, testing the operator's tools
 It depended on [an accounting of held locks](large-deletes-exit-one-full-node.md) that caused worse bugs, and was undone with it. Releases without any limit exited in 4 of 4 runs with large deletes.
 
 **Test.** `TestGroupCommitsWithAVoterThatCannotHoldItsLocks` is the expected failure.
+
+**Why it stays open.** The release of the locks is an entry after them, and needs this voter's acknowledgement. A voter that acknowledges without the locks on its disk is no second copy of them, and some belong to transactions
+that are already committed implicitly. The loss of the leader's disk would then lose those commits. So no fix exists for locks that exceed the free space. Between one and three copies, the voter could store them,
+but not the checkpoint and the merge that free them, which is how the undone fix ended nodes.
