@@ -196,7 +196,8 @@ func (t *Tracker) computeJitterLimit(now, loadJitter time.Duration) time.Duratio
 	if d.isSlow {
 		return limit * recoveryPercent / 100
 	}
-	return limit
+	// In a congested cluster, a leader's backlog delays its own threads more than its followers'. A move would carry that along, and add to it.
+	return max(limit, t.GetCongestionDelay())
 }
 
 // measureLoadJitter keeps a move that only carries the jitter along from repeating. If the jitter ends with the node's

@@ -167,8 +167,7 @@ func (r *Replica) tickElection() bool {
 		return true
 	}
 	if r.campaignAt == 0 {
-		// The response to a pre-vote follows the sync of earlier entries.
-		r.campaignTimer = campaignTimer{now + r.getRankDelay(), float64(r.getRank())}
+		r.scheduleFirstCampaign()
 		if r.context.Liveness.HasFailed(r.support.leader.Node()) {
 			r.backoffStartsAt = now + maxPreVoteInterval
 		}
@@ -176,6 +175,10 @@ func (r *Replica) tickElection() bool {
 	if request := r.deferredPreVote; request != nil {
 		r.deferredPreVote = nil
 		r.handleRaft(request)
+		return true
+	}
+	if r.logPosition > r.host.durablePosition {
+		r.postponeCampaignDuringSync()
 		return true
 	}
 	if now < r.campaignAt+time.Duration(r.campaignSyncCount*float64(r.getQuorumSyncWait())) {
@@ -201,6 +204,25 @@ func (r *Replica) tickElection() bool {
 	r.observeRole()
 	r.ScheduleFlush()
 	return true
+}
+
+// scheduleFirstCampaign counts a sync per rank, because the response to a pre-vote follows the sync of earlier entries.
+func (r *Replica) scheduleFirstCampaign() {
+	r.campaignTimer = campaignTimer{r.context.Now + r.getRankDelay(), float64(r.getRank())}
+}
+
+// postponeCampaignDuringSync restarts the timer while a record of this replica is not durable, because it can win no
+// election before. The voters may share that stall. A pre-vote would discard the votes that they send at its end, and
+// the responses to all replicas' pre-votes would arrive together and split the next vote.
+func (r *Replica) postponeCampaignDuringSync() {
+	hasVoted := r.vote != 0 && r.term > r.support.term
+	remainingTime := r.campaignAt - r.context.Now
+	switch timeout := r.extendToRoundTrip(voteTimeout); {
+	case hasVoted && remainingTime < timeout:
+		r.scheduleCampaign(timeout, voteSyncCount-1)
+	case remainingTime < r.getRankDelay():
+		r.scheduleFirstCampaign()
+	}
 }
 
 func (r *Replica) isReachablePeer(id kv.ReplicaID) bool {
