@@ -37,7 +37,7 @@ func (t *Tracker) GetCongestionDelay() time.Duration {
 // updateCongestionDelay takes the greater of two estimates. The typical lag shows lasting queues, by the upper quartile
 // of each zone, because only a third of the nodes may lead. It covers only waits that have ended, so it misses a stall.
 // The peak lag includes the waits in progress. It counts by the median, because single nodes often have a high one.
-func (t *Tracker) updateCongestionDelay() {
+func (t *Tracker) updateCongestionDelay(currentPeakLag time.Duration) {
 	own := &wire.LagReport{TypicalLag: t.lag.typicalLag.median, PeakLag: t.lag.peakLag}
 	reportsByZone := map[string][]*wire.LagReport{}
 	addReport := func(node *directory.Node, report *wire.LagReport) {
@@ -50,10 +50,30 @@ func (t *Tracker) updateCongestionDelay() {
 		addReport(t.directory.FindNode(p.id), p.lag.report)
 	}
 	typicalLag := computeSharedLag(reportsByZone, func(report *wire.LagReport) time.Duration { return report.TypicalLag }, func(count int) int { return count * 3 / 4 })
-	peakLag := computeSharedLag(reportsByZone, func(report *wire.LagReport) time.Duration { return report.PeakLag }, func(count int) int { return (count - 1) / 2 })
+	peakLag := max(computeSharedPeakLag(reportsByZone), currentPeakLag)
 	decayedDelay := t.GetCongestionDelay() * (congestionDecayDivisor - 1) / congestionDecayDivisor
 	delay := max(queuesPerRequest*(typicalLag-maxUncongestedLag), stallsPerRequest*(peakLag-maxUncongestedPeakLag), decayedDelay)
 	t.lag.congestionDelay.Store(int64(min(delay, maxCongestionDelay).Truncate(time.Millisecond)))
+}
+
+// computeCurrentPeakLag returns the peak lag that both other zones reach in their newest reports. A coordinator
+// hears from most of its peers only a few times per second, and a report from before a stall cannot show it.
+func (t *Tracker) computeCurrentPeakLag() time.Duration {
+	newestByZone := map[string]time.Duration{}
+	for p, zone := range t.iterateOtherZones() {
+		newestByZone[zone] = max(newestByZone[zone], p.lag.reportedAt)
+	}
+	reportsByZone := map[string][]*wire.LagReport{}
+	for p, zone := range t.iterateOtherZones() {
+		if p.lag.report != nil && !p.lag.report.IsSlow && newestByZone[zone]-p.lag.reportedAt <= heartbeatInterval {
+			reportsByZone[zone] = append(reportsByZone[zone], p.lag.report)
+		}
+	}
+	return computeSharedPeakLag(reportsByZone)
+}
+
+func computeSharedPeakLag(reportsByZone map[string][]*wire.LagReport) time.Duration {
+	return computeSharedLag(reportsByZone, func(report *wire.LagReport) time.Duration { return report.PeakLag }, func(count int) int { return (count - 1) / 2 })
 }
 
 // computeSharedLag returns the lag that two zones reach. A zone's lag is the one at selectIndex among its sorted lags.

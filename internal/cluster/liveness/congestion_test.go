@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -63,4 +64,23 @@ func TestNodeThatStallsRepeatedlyWithdrawsItsPromiseToAFailedPeer(t *testing.T) 
 	}
 	requireEqual(t, "promised_epoch", node.GetPromisedEpoch(failed.id), 0)
 	requireEqual(t, "is_suspected", node.IsSuspected(failed.id), true)
+}
+
+// A coordinator's leaseholders report rarely, so most of its reports are from before a stall.
+func TestOutdatedReportsHideNoSharedStall(t *testing.T) {
+	const watchedCount, stallTime = 20, 1400 * time.Millisecond
+	c, node, second, third := startTestCluster(t)
+	for index := range watchedCount {
+		watched := directory.Node{ID: kv.NodeID(len(c.directory.Nodes) + 1), Zone: c.directory.Nodes[1+index%2].Zone}
+		c.directory.Nodes = append(c.directory.Nodes, watched)
+		node.HandleLagReport(watched.ID, &wire.LagReport{}, c.now)
+	}
+	for lag := time.Duration(0); lag <= stallTime; lag += heartbeatInterval {
+		for _, peer := range []*testNode{second, third} {
+			node.HandleLagReport(peer.id, &wire.LagReport{PeakLag: max(lag-heartbeatInterval, 0)}, c.now+lag)
+		}
+		node.ObserveLag(c.now+lag, lag, 0)
+	}
+	requireEqual(t, "is_slow", node.IsSlow(node.id), false)
+	requireEqual(t, "congestion_delay", node.GetCongestionDelay(), maxCongestionDelay)
 }

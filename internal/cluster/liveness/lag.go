@@ -201,14 +201,15 @@ func (t *Tracker) WatchRoundTrip(node kv.NodeID, now time.Duration) time.Duratio
 // whether IsSlow has changed for this node. busyLag is the part that its own load explains.
 func (t *Tracker) ObserveLag(now, localLag, busyLag time.Duration) (hasChanged bool) {
 	t.expireLagReports(now)
-	t.updateCongestionDelay()
+	currentPeakLag := t.computeCurrentPeakLag()
+	t.updateCongestionDelay(currentPeakLag)
 	lag := max(localLag, t.measureLinkLag(now))
 	// The peak lag of a very slow disk decays between its syncs, although the next record waits for two of them again.
 	getPeakLag := func(report *wire.LagReport) time.Duration {
 		return max(report.PeakLag, computeSyncWait(report.TypicalSyncDuration))
 	}
-	peerPeakLag := t.computeUpperQuartile(getPeakLag, lag)
-	t.lag.peerPeakLag = t.computeUpperQuartile(getPeakLag, 0)
+	peerPeakLag := max(t.computeUpperQuartile(getPeakLag, lag), currentPeakLag)
+	t.lag.peerPeakLag = max(t.computeUpperQuartile(getPeakLag, 0), currentPeakLag)
 	hasChanged = t.lag.observeSample(now, lag, lagMargin+t.config.ToleratedStall+max(busyLag+lagFactor*peerPeakLag, t.GetCongestionDelay()))
 	if hasChanged {
 		t.getOrCreatePeer(t.config.NodeID).lag.isSlow.Store(t.lag.isSlow)
