@@ -5,10 +5,14 @@ import "time"
 const (
 	detectionInterval = 150 * time.Millisecond
 	// Overload needs a queue that takes criticalWaitFraction of the time that requests can wait. It also
-	// needs an expired request, or excessIntervalCount intervals with excessFactor arrivals per response.
-	excessFactor         = 1.5
-	excessIntervalCount  = 3
-	criticalWaitFraction = 0.5
+	// needs excessIntervalCount intervals with excessFactor arrivals per response, or an expired request after
+	// standingIntervalCount intervals at whose rates the queue would outlast maxDrainTime. The oldest requests
+	// of a stall, and those with short timeouts, may expire although all others can be served.
+	excessFactor          = 1.5
+	excessIntervalCount   = 3
+	criticalWaitFraction  = 0.5
+	standingIntervalCount = 5
+	maxDrainTime          = 12 * time.Second
 	// Responses below stallFraction of their average rate show a fault, whose backlog can drain later.
 	stallFraction = 0.7
 	averagingTime = 3 * time.Second
@@ -30,10 +34,10 @@ type overloadDetector struct {
 	longestTimeout time.Duration
 
 	// The rates are in responses per second.
-	lastRate, averageRate  float64
-	previousLongestTimeout time.Duration
-	excessCount            int
-	overloadedUntil        time.Duration
+	lastRate, averageRate      float64
+	previousLongestTimeout     time.Duration
+	excessCount, standingCount int
+	overloadedUntil            time.Duration
 }
 
 func (d *overloadDetector) isOverloaded(now time.Duration) bool { return now < d.overloadedUntil }
@@ -65,7 +69,13 @@ func (d *overloadDetector) finishIntervalIfDue(now time.Duration, queueLength in
 		d.excessCount = 0
 	}
 	isCritical := float64(queueLength) >= criticalWaitFraction*getMaxWait(d.getLongestTimeout()).Seconds()*d.getRate()
-	if isCritical && (d.excessCount >= excessIntervalCount || (isAtCapacity && d.hasExpired)) {
+	spareRate := d.getRate() - float64(d.arrivalCount)/elapsed.Seconds()
+	if queueLength <= max(d.getMaxQueueLength(), int(spareRate*maxDrainTime.Seconds())) {
+		d.standingCount = 0
+	} else if isAtCapacity {
+		d.standingCount++
+	}
+	if isCritical && (d.excessCount >= excessIntervalCount || (isAtCapacity && d.standingCount >= standingIntervalCount && d.hasExpired)) {
 		d.extendOverload(now)
 	}
 	d.averageRate += (d.lastRate - d.averageRate) * min(float64(elapsed)/float64(averagingTime), 1)
