@@ -130,7 +130,11 @@ The [design decisions](../README.md) have their own index.
 - [A row on which the replicas were known to differ was served](replication/unresolved-row-is-served.md)
 - [An unresolved row was still served after the finalization](replication/unresolved-row-is-served-after-the-finalization.md)
 - [A waiting copy brought back disputes that the operator had decided](replication/copy-brings-back-decided-disputes.md)
-- [A catch-up deletes the last copy of a row](replication/key-list-deletes-the-last-copy.md)
+- [A catch-up deleted the last copy of a row](replication/key-list-deletes-the-last-copy.md)
+- [One unresolved row and a long absence made a group refuse new keys](replication/one-dispute-turns-off-all-key-lists.md)
+- [`GetOutcome` answered from an outcome on which the replicas differ](replication/disputed-outcome-is-answered.md)
+- [A limited scan was refused for a row after its last one](replication/limited-scan-is-refused-before-a-dispute.md)
+- [A replica that caught up under heavy writes stored them twice](replication/catch-up-stores-applied-rows-twice.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)
 - [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)
 - [A planned lease move lost the predecessor's vote beside a stopped voter](replication/lease-move-loses-its-deferred-vote.md)

@@ -308,12 +308,7 @@ A stream has every version since the start of the gap, so it repeats what the re
 The node's inflated estimate of its ranges also made placement move some away. Two other nodes received 1.2 and 1.4 GB, and the rest nothing.
 In the simulation, a follower that missed 0.26 MB receives 4.3 MB.
 
-This is [open](../../docs/known-issues.md#a-replica-that-catches-up-under-heavy-writes-stores-them-twice). Neither fix was built:
-
-| Option | Obstacle |
-|---|---|
-| The request names an upper bound of the gap's timestamps | It changes a peer message, and what a copied part promises for a later gap |
-| The receiver drops the rows that it has | It saves the space but not the traffic. An import that is repeated after a span was cleared must then not rely on a row that it saw before |
+That was [fixed later](../bugs/replication/catch-up-stores-applied-rows-twice.md).
 
 The same cluster then ran 7,500 transfers/s, the main job's rate per node, for 20 minutes. It had 6 million cold accounts, a read per transfer, statements and repeats, and three generators with `--discovery`.
 No request failed, the check passed, and no node exceeded 2.1 GiB. The machines lost only 0.2 cores each. The transfer's p50 was 14.7 ms, its p99 107 and its maximum 747.

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
@@ -99,7 +101,7 @@ func (m *SnapshotRequest) Code(c *codec.Codec) {
 
 // RowRequest describes the rows that a replica lacks.
 type RowRequest struct {
-	// Gaps ascend.
+	// Gaps ascend. AddAppliedBounds appends elements that are no gaps.
 	Gaps []RowGap
 	// Since is a timestamp below which the replica has every version.
 	Since hlc.Timestamp
@@ -120,6 +122,25 @@ func (m *RowRequest) Code(c *codec.Codec) {
 	c.Bytes(&m.UpperKey)
 	codec.Uint(c, &m.MaxBytes)
 	c.Bool(&m.ListsKeys)
+}
+
+// AddAppliedBounds lets the stream omit the rows that the replica has applied, as in mvcc.ExportRequest. Each bound
+// is encoded as a gap that ends at index 0, which a source of v0.2.0 or earlier never lacks, and so ignores.
+func (m *RowRequest) AddAppliedBounds(bounds []hlc.Timestamp) {
+	m.Gaps = slices.Clip(m.Gaps)
+	for _, bound := range bounds {
+		m.Gaps = append(m.Gaps, RowGap{FirstIndex: uint64(bound)})
+	}
+}
+
+// ListAppliedBounds returns the argument of AddAppliedBounds.
+func (m *RowRequest) ListAppliedBounds() (bounds []hlc.Timestamp) {
+	for _, gap := range m.Gaps {
+		if gap.Last.Index == 0 {
+			bounds = append(bounds, hlc.Timestamp(gap.FirstIndex))
+		}
+	}
+	return bounds
 }
 
 // RowGap is consecutive committed entries whose rows a replica may lack.

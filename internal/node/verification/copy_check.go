@@ -11,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
 
 const (
@@ -44,6 +45,8 @@ type copyStep struct {
 	attemptCount            int
 	startedAt               time.Duration
 	repairedRowCount        int
+	// knownDisputes are those that the copy had at the start of the step.
+	knownDisputes dispute.Set
 }
 
 // CheckCopy runs one step, and passes its result to done.

@@ -27,9 +27,6 @@ type agreedVersion struct {
 
 // observeRow follows the comparison of each row. additionCounts are the lengths of p.additions before it.
 func (p *repairPlan) observeRow(rowKey []byte, key rowcodec.RowKey, isUnresolved bool, additionCounts []int) {
-	if key.Space == rowcodec.KeyspaceOutcome {
-		return
-	}
 	if prefix := rowcodec.GetPrefix(rowKey); !bytes.Equal(prefix, p.agreed.prefix) {
 		p.agreed = agreedVersion{prefix: bytes.Clone(prefix)}
 	}
@@ -37,13 +34,19 @@ func (p *repairPlan) observeRow(rowKey []byte, key rowcodec.RowKey, isUnresolved
 	if p.agreed.timestamp != 0 {
 		through = p.agreed.timestamp - 1
 	}
+	makeDispute := func() dispute.Dispute {
+		if key.Space == rowcodec.KeyspaceOutcome {
+			return dispute.MakeOutcomeDispute(rowKey, key.Timestamp)
+		}
+		return dispute.MakeDispute(rowKey, through)
+	}
 	if isUnresolved {
-		p.unresolvedDisputes = append(p.unresolvedDisputes, dispute.MakeDispute(rowKey, through))
+		p.unresolvedDisputes = append(p.unresolvedDisputes, makeDispute())
 		return
 	}
 	for index, rows := range p.additions {
 		if len(rows) > additionCounts[index] {
-			p.repairDisputes[index] = append(p.repairDisputes[index], dispute.MakeDispute(rowKey, through))
+			p.repairDisputes[index] = append(p.repairDisputes[index], makeDispute())
 		}
 	}
 	p.agreed.timestamp = key.Timestamp
@@ -129,6 +132,28 @@ func (p *repairPlan) addOrphanedDisputes(update dispute.Update, responses []*res
 	}
 }
 
+// checkDisputes follows the last page. areCurrent is false if another round over all pages may add or end a dispute (V12, V13).
+func (p *pass) checkDisputes(done func(areCurrent bool)) {
+	if p.lacksDisputes && p.verifier.recordsDisputes() {
+		done(false)
+		return
+	}
+	if p.resolution.Choice == KeepNeither || p.result.RepairedRowCount == 0 || !p.voters.hasDisputes() {
+		done(true)
+		return
+	}
+	p.callVoters(func(int) request { return request{disputes: &disputeRequest{listedKeys: &rowcodec.AllVersions}} }, func() {
+		previousCount := p.remainingDisputeCount
+		p.remainingDisputeCount = 0
+		for _, keys := range rowcodec.MakeVersionBounds(p.resolution.Spans.ListSpans()) {
+			for _, r := range p.voters.responses {
+				p.remainingDisputeCount += len(r.disputes.SelectOverlapping(keys).ListDisputes())
+			}
+		}
+		done(p.remainingDisputeCount == 0 || previousCount > 0 && p.remainingDisputeCount >= previousCount)
+	})
+}
+
 func (s *voterSet) hasDisputes() bool {
 	return slices.ContainsFunc(s.responses, func(r *response) bool { return r != nil && r.hasDisputes })
 }
@@ -142,6 +167,7 @@ func (s *copyStep) exchangeDisputes(done func()) {
 	s.callReplicas(func(int) request { return request{disputes: &disputeRequest{listedKeys: &rowcodec.AllRows}} }, func() {
 		// A replica does not get the disputes that it has listed, because a pass may end them meanwhile.
 		own, reference := s.responses[copyIndex].disputes, s.responses[referenceIndex].disputes
+		s.knownDisputes = own
 		added := [][]dispute.Dispute{copyIndex: own.ListMissing(reference), referenceIndex: reference.ListMissing(own)}
 		s.callReplicas(func(index int) request {
 			return request{disputes: &disputeRequest{update: dispute.Update{Added: added[index]}, needsFlush: true}}
@@ -160,5 +186,7 @@ func (s *copyStep) makeDisputeAddition(plan *repairPlan, complete hlc.Timestamp,
 			added = append(added, lacking)
 		}
 	}
-	return &disputeRequest{update: dispute.Update{Added: labelDisputes(added, s.Members)}, needsFlush: true}
+	// A pass may have ended a known dispute since. A member that has missed it gets it as the next reference.
+	found, _ := dispute.Set{}.ApplyUpdate(dispute.Update{Added: labelDisputes(added, s.Members)})
+	return &disputeRequest{update: dispute.Update{Added: s.knownDisputes.ListMissing(found)}, needsFlush: true}
 }

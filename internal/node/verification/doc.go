@@ -37,6 +37,11 @@
 //   - V10. A copy and its reference take each other's disputes before they compare any row.
 //   - V11. Cluster version 1 has no disputes. So each replica with a difference starts a pass when the version
 //     rises or its node starts, and the finalization of the upgrade lasts until those have finished (finalization.go).
+//   - V12. A key list deletes no disputed row. A replica of an earlier release, or one with a new dispute, may differ in any
+//     row. So until a pass has covered all keys, its key lists delete only expired rows, and its group keeps its ranges.
+//     A node runs those passes at its start (first_pass.go).
+//   - V13. A waiting copy can report a row after its decision. So a pass that decides rows repeats itself while that
+//     lowers the number of their disputes.
 //
 // # Routes
 //

@@ -59,6 +59,10 @@ type pass struct {
 	repairedRuns map[kv.NodeID]uint32
 	verdict      replica.Verdict
 	result       RowResult
+	// lacksDisputes is set if a difference was found before the cluster recorded disputes.
+	lacksDisputes bool
+	// remainingDisputeCount is that of the decided keys before the latest repetition, or zero.
+	remainingDisputeCount int
 	// progressAt is when the cursor last moved, and retryCount counts the failed attempts since.
 	progressAt time.Duration
 	retryCount int
@@ -86,6 +90,7 @@ func (p *pass) selectVoters(ids []kv.ReplicaID) voterSet {
 func (p *pass) resetCursor() {
 	p.cursor, p.listingEnd = mvcc.StartOfRows, mvcc.StartOfRows
 	p.repairedRuns, p.agreed = map[kv.NodeID]uint32{}, agreedVersion{}
+	p.lacksDisputes = false
 	p.result = RowResult{RepairedRowCount: p.result.RepairedRowCount}
 	p.startedAt = p.verifier.loop.Clock.Now()
 	p.verdict.ObservedAt = p.startedAt
@@ -262,6 +267,7 @@ func (p *pass) recordDifference(plan *repairPlan) {
 		loop.Logger.Error("the replicas of a group differ; see 'parakv verify'", "group", p.group, "nodes", p.voters.listNodes())
 	}
 	p.verdict.HasDifference, p.verdict.ObservedAt = true, loop.Clock.Now()
+	p.lacksDisputes = p.lacksDisputes || !p.verifier.recordsDisputes()
 	for index, id := range p.voters.ids {
 		if len(plan.additions[index]) > 0 && !slices.Contains(p.verdict.IncompleteReplicas, id) {
 			p.verdict.IncompleteReplicas = append(p.verdict.IncompleteReplicas, id)
@@ -305,10 +311,21 @@ func (p *pass) advanceCursor(end []byte, pageTimestamp hlc.Timestamp) {
 // finishPass makes the repairs durable, and only then lifts the verdict's restrictions.
 func (p *pass) finishPass() {
 	if p.voters.hasUnflushedRepair() {
-		p.callVoters(func(index int) request { return request{needsFlush: p.voters.responses[index].hasUnflushedRepair} }, p.sendFinalVerdict)
+		p.callVoters(func(index int) request { return request{needsFlush: p.voters.responses[index].hasUnflushedRepair} }, p.repeatOrSendFinalVerdict)
 	} else {
-		p.sendFinalVerdict()
+		p.repeatOrSendFinalVerdict()
 	}
+}
+
+func (p *pass) repeatOrSendFinalVerdict() {
+	p.checkDisputes(func(areCurrent bool) {
+		if areCurrent {
+			p.sendFinalVerdict()
+			return
+		}
+		p.resetCursor()
+		p.startNextStep()
+	})
 }
 
 func (p *pass) sendFinalVerdict() {

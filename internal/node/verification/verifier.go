@@ -32,6 +32,7 @@ type Verifier struct {
 	responder    responder
 	background   background
 	finalization finalization
+	firstPasses  firstPasses
 	calls        []call
 	timers       []timer
 	// hasRouteDifference is the result of this node's last route check.
@@ -64,6 +65,7 @@ func NewVerifier(loop *control.Loop, cache *control.DirectoryCache, leadsSystemG
 	return &Verifier{
 		loop: loop, cache: cache, leadsSystemGroup: leadsSystemGroup,
 		responder: responder{loop: loop, cache: cache, waitForCopy: waitForCopy}, background: background{maxPause: cmp.Or(maxPause, math.MaxInt64)},
+		firstPasses: firstPasses{stalledPasses: map[kv.GroupID]*pass{}},
 	}
 }
 
@@ -91,6 +93,7 @@ func (v *Verifier) Tick() {
 	}
 	if v.loop.IsReady() {
 		v.startFinalizationIfDue()
+		v.startFirstPassIfDue()
 		v.startRoundIfDue()
 		v.startRouteCheckIfDue()
 	}

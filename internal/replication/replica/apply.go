@@ -166,6 +166,7 @@ func (r *Replica) applyEntry(entry wire.RaftEntry) {
 		}
 		if r.rowGaps != nil && r.state.TakeOmittedSum() {
 			r.rowGaps.addGap(entry.Index, entry.Index, entry.Term)
+			r.rowGaps.excludeTimestamps(0, r.state.GetThreshold())
 		}
 		if r.leaseholder != nil {
 			r.leaseholder.ObserveApplied()

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
@@ -39,6 +41,9 @@ func (h *Host) UpdateDisputes(group kv.GroupID, update dispute.Update, needsFlus
 	disputes, hasChanged := r.GetDisputes().ApplyUpdate(update)
 	if !hasChanged {
 		return false
+	}
+	if slices.ContainsFunc(update.Added, func(added dispute.Dispute) bool { return r.GetDisputes().SelectOverlapping(added.Keys).IsEmpty() }) {
+		r.setUncompared(true)
 	}
 	r.setDisputes(disputes)
 	r.setVerdict(r.verification.Verdict)

@@ -107,7 +107,7 @@ func (r *Replica) advanceRequestedHandover(run *handoverRun, requested *director
 	case !r.AreFollowersHealthy() || r.leadership.proposedVoters != nil || len(r.membership.Learners) > 0 || r.membership.isJoint():
 		// Only the voters confirm a Freeze. Another member could apply earlier entries to rows that its node has cleared.
 		run.isTargetReady = false
-	case r.verification.HasDifference:
+	case r.mayDiffer():
 		// The target would not know that its voters must stay.
 	case !r.isKnownToAllVoters(run.id):
 		// After an abandonment of this node, another must return the request to the system group.

@@ -17,6 +17,7 @@ var ErrMissingEntries = errors.New("the Raft log lacks entries that the store ha
 
 // Loader rebuilds the replicas of a node from its checkpoints and shared log.
 type Loader struct {
+	store    *mvcc.Store
 	replicas []*Replica
 	byGroup  map[kv.GroupID]*Replica
 	// hasGap holds the groups whose latest record does not continue their log.
@@ -29,7 +30,7 @@ type Loader struct {
 
 // NewLoader reads the checkpoints. getHost returns the Host that runs a group.
 func NewLoader(store *mvcc.Store, stored *directory.Directory, getHost func(kv.GroupID) *Host) (*Loader, error) {
-	l := &Loader{byGroup: map[kv.GroupID]*Replica{}, hasGap: map[kv.GroupID]bool{}, directory: stored}
+	l := &Loader{store: store, byGroup: map[kv.GroupID]*Replica{}, hasGap: map[kv.GroupID]bool{}, directory: stored}
 	err := store.ScanMetadata([]byte(checkpointPrefix), func(key, value []byte) error {
 		group := kv.GroupID(binary.BigEndian.Uint32(key[len(checkpointPrefix):]))
 		r := getHost(group).newReplica(group, 0)
@@ -104,5 +105,5 @@ func (l *Loader) Finish() error {
 		r.ScheduleFlush()
 	}
 	l.replayFreezes()
-	return nil
+	return l.restoreUncomparedMarks()
 }

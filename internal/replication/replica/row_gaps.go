@@ -26,6 +26,8 @@ type rowGaps struct {
 	spans    kv.SpanSet
 	complete hlc.Timestamp
 	gainID   kv.HandoverID
+	// appliedBounds are as in mvcc.ExportRequest, and have an odd length. They are not stored, so a restart keeps only the last interval.
+	appliedBounds []hlc.Timestamp
 }
 
 func (g *rowGaps) Code(c *codec.Codec) {
@@ -45,6 +47,17 @@ func (g *rowGaps) addGap(firstIndex, lastIndex, lastTerm uint64) {
 		kept, firstIndex = kept[:count-1], kept[count-1].FirstIndex
 	}
 	g.gaps = append(slices.Clip(kept), wire.RowGap{FirstIndex: firstIndex, Last: wire.EntryID{Term: lastTerm, Index: lastIndex}})
+}
+
+// excludeTimestamps accompanies addGap, whose rows have timestamps from complete through threshold.
+func (g *rowGaps) excludeTimestamps(complete, threshold hlc.Timestamp) {
+	kept := g.appliedBounds
+	if count := len(kept); count > 0 && count < maxRowGapCount && kept[count-1]+1 < complete {
+		kept = append(slices.Clip(kept), complete-1)
+	} else if count > 0 {
+		kept = kept[:count-1]
+	}
+	g.appliedBounds = append(slices.Clip(kept), threshold)
 }
 
 func (g *rowGaps) overlaps(other wire.RowGap) bool {
@@ -69,6 +82,7 @@ func (r *Replica) makeRowGaps(next *appliedState) *rowGaps {
 		gaps = &rowGaps{spans: kv.MakeSpanSet(own.ListStoredSpans()), complete: r.state.GetCompleteTimestamp(), gainID: own.GainID}
 	}
 	gaps.addGap(r.appliedIndex+1, next.appliedIndex, next.appliedTerm)
+	gaps.excludeTimestamps(r.state.GetCompleteTimestamp(), next.state.GetThreshold())
 	return gaps
 }
 
@@ -76,6 +90,9 @@ func (r *Replica) makeRowGaps(next *appliedState) *rowGaps {
 func (r *Replica) setRowGaps(gaps *rowGaps, bases groupstate.Bases) {
 	if r.rowGaps = nil; gaps != nil && !r.isLogOnly() {
 		r.rowGaps = gaps
+		if gaps.appliedBounds == nil {
+			gaps.appliedBounds = []hlc.Timestamp{r.state.GetThreshold()}
+		}
 		r.state.MarkRowsMissing(bases)
 		r.host.config.Store.ExpectOlderVersions()
 	}

@@ -37,7 +37,7 @@ type rowSource struct {
 
 func (h *Host) makeExportRequest(rows *wire.RowRequest) mvcc.ExportRequest {
 	return mvcc.ExportRequest{
-		Keys: rowcodec.Bounds{Lower: rows.LowerKey, Upper: rows.UpperKey}, Since: rows.Since, ListsKeys: rows.ListsKeys,
+		Keys: rowcodec.Bounds{Lower: rows.LowerKey, Upper: rows.UpperKey}, Since: rows.Since, AppliedBounds: rows.ListAppliedBounds(), ListsKeys: rows.ListsKeys,
 		MaxBytes: min(int(rows.MaxBytes), maxStreamChunkCount*h.config.SnapshotChunkBytes), MinTableBytes: h.config.SnapshotChunkBytes / 2,
 	}
 }
@@ -51,8 +51,12 @@ func (r *Replica) startRowStream(source *rowSource, pending copyprogress.Part, r
 		LowerKey: pending.Keys.Lower, UpperKey: pending.Keys.Upper, MaxBytes: uint32(maxBytes),
 		ListsKeys: requiresKeyLists || pending.Complete > 0 || r.rowGaps.spans.CountSpans() > 0,
 	}
+	// The rows that another group wrote before a gain can have any timestamp.
+	if r.state.GetOwnership().GainID == r.rowGaps.gainID {
+		rows.AddAppliedBounds(r.rowGaps.appliedBounds)
+	}
 	source.part = copyprogress.Part{Keys: pending.Keys, GapIndex: r.rowGaps.getLastIndex(), Complete: r.state.GetCompleteTimestamp()}
-	target := mvcc.ImportTarget{Complete: r.rowGaps.complete, IncompleteSpans: r.getGainedSpans(), KeepsUnlistedKeys: r.verification.HasDifference}
+	target := mvcc.ImportTarget{Complete: r.rowGaps.complete, IncompleteSpans: r.getGainedSpans(), KeepsUnlistedKey: r.makeUnlistedKeyFilter()}
 	source.importer = h.config.Store.NewImport(h.makeExportRequest(rows), target)
 	r.receiver.rowGeneration = rows.Generation
 	source.fetch.startStream(uint64(r.context.Clock.Now()), rows)

@@ -55,8 +55,7 @@ func (s *RowState) Code(c *codec.Codec) {
 type Verdict struct {
 	// ObservedAt orders the verdicts of concurrent comparisons.
 	ObservedAt hlc.Timestamp
-	// HasDifference keeps the group's ranges and healthy voters in place, and lets no key list delete
-	// a row, since any voter may have the only copy of one.
+	// HasDifference keeps the group's ranges and healthy voters in place, since any voter may have the only copy of one.
 	HasDifference bool
 	// IncompleteReplicas are known to lack rows, and avoid the lease.
 	IncompleteReplicas []kv.ReplicaID
@@ -75,6 +74,8 @@ func (v *Verdict) Code(c *codec.Codec) {
 type verificationState struct {
 	Verdict
 	disputes dispute.Set
+	// isUncompared is set while the disputes may be incomplete (uncompared.go).
+	isUncompared bool
 	// finishedAt is the monotonic time of the last final verdict, or zero.
 	finishedAt time.Duration
 }
@@ -130,10 +131,12 @@ func (h *Host) RecordVerdict(group kv.GroupID, verdict Verdict) {
 	if verdict.ObservedAt < r.verification.ObservedAt {
 		return
 	}
-	if verdict.HasDifference || r.verification.HasDifference {
+	if verdict.HasDifference || r.mayDiffer() {
 		r.activate()
 	}
-	if !verdict.IsFinal {
+	if verdict.IsFinal {
+		r.setUncompared(false)
+	} else {
 		// A concurrent comparison may have found other incomplete replicas.
 		verdict.IncompleteReplicas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(verdict.IncompleteReplicas, r.verification.IncompleteReplicas))))
 	}
@@ -144,6 +147,7 @@ func (h *Host) RecordVerdict(group kv.GroupID, verdict Verdict) {
 func (r *Replica) setVerdict(verdict Verdict) {
 	if r.isDestroyed {
 		r.setDisputes(dispute.Set{})
+		r.setUncompared(false)
 	}
 	verdict.HasDifference = verdict.HasDifference || !r.GetDisputes().IsEmpty()
 	previous, h := r.verification.Verdict, r.host

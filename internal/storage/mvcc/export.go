@@ -32,6 +32,9 @@ type ExportRequest struct {
 	MaxBytes int
 	// It omits versions whose timestamp, and outcomes whose transaction deadline, is below Since.
 	Since hlc.Timestamp
+	// AppliedBounds ascend. Outside blocks, it omits the rows that the receiver writes from its log: those
+	// above a bound with an even index, up to and including the next bound, if there is one.
+	AppliedBounds []hlc.Timestamp
 	// MinTableBytes is the size from which a sorted run of one span is worth a table.
 	MinTableBytes int
 	// ListsKeys adds key lists if a deletion at or above Since may have been collected.
@@ -176,6 +179,15 @@ func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) err
 			valid = iterator.NextPrefix()
 			continue
 		}
+		isApplied, err := e.isAppliedByReceiver(iterator, row)
+		if err != nil {
+			return err
+		}
+		if isApplied {
+			writer.skipCount++
+			valid = iterator.Next() && rowcodec.CompareKeys(iterator.Key(), e.end) < 0
+			continue
+		}
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return err
@@ -190,6 +202,22 @@ func (e *Exporter) exportRows(iterator *mergedIterator, writer *chunkWriter) err
 	e.finishStep()
 	writer.skipCount++
 	return nil
+}
+
+// isAppliedByReceiver takes the row at iterator. One interval must have both the commit and the deadline of an outcome.
+func (e *Exporter) isAppliedByReceiver(iterator *mergedIterator, row rowcodec.RowKey) (bool, error) {
+	bounds, commitTimestamp := e.request.AppliedBounds, row.Timestamp
+	if row.Space == rowcodec.KeyspaceOutcome {
+		value, err := iterator.ValueAndErr()
+		if err == nil {
+			commitTimestamp, err = rowcodec.DecodeOutcome(value)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	lowerBoundCount, _ := slices.BinarySearch(bounds, commitTimestamp)
+	return lowerBoundCount%2 == 1 && (lowerBoundCount == len(bounds) || row.Timestamp <= bounds[lowerBoundCount]), nil
 }
 
 // endAfterPrefix takes a prefix of the first step.

@@ -33,8 +33,9 @@ type ImportTarget struct {
 	Complete hlc.Timestamp
 	// IncompleteSpans are exempt from that.
 	IncompleteSpans kv.SpanSet
-	// KeepsUnlistedKeys ignores the key lists, because their source may lack rows. The store may then keep deleted ones.
-	KeepsUnlistedKeys bool
+	// KeepsUnlistedKey, if set, exempts a version from the key lists, because their source may have lost it.
+	// The store may then keep a deleted row. Run calls it.
+	KeepsUnlistedKey func(key []byte, version kv.Version) bool
 }
 
 // Import adds the stream of an Exporter to a store. Blocks and large sections of rows become tables, which
@@ -172,9 +173,7 @@ func (i *Import) addKeyList(list *keyList) error {
 	if !i.request.Keys.Contains(keys.Lower) || rowcodec.CompareKeys(keys.Upper, i.request.Keys.Upper) > 0 {
 		return fmt.Errorf("%w: the key list with start=%.200q and end=%.200q is outside the requested keys", codec.ErrMalformed, list.span.Start, list.span.End)
 	}
-	if !i.target.KeepsUnlistedKeys {
-		i.lists = append(i.lists, list)
-	}
+	i.lists = append(i.lists, list)
 	return nil
 }
 
@@ -314,7 +313,9 @@ func (i *Import) deleteUnlistedKeys(list *keyList, listedBelow hlc.Timestamp) er
 	err := i.scanOldVersions(list.span, listedBelow, func(key []byte, version kv.Version) bool {
 		// A version at or above a lock's stamp is one that the exporter has yet to resolve.
 		lockTimestamp, isLocked := lockTimestamps[string(key)]
-		if _, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare); !isListed && (!isLocked || version.Timestamp < lockTimestamp) {
+		_, isListed := slices.BinarySearchFunc(list.keys, key, bytes.Compare)
+		isMissing := !isListed && (!isLocked || version.Timestamp < lockTimestamp)
+		if isMissing && (i.target.KeepsUnlistedKey == nil || !i.target.KeepsUnlistedKey(key, version)) {
 			i.writer.PutRow(rowcodec.AppendVersionKey(nil, key, version.Timestamp+1), nil)
 			commitErr = i.writer.commitIfFull()
 		}

@@ -51,6 +51,11 @@ func (s *Session) PrefetchKey(key []byte) {
 	s.store.versionCache.prefetchBucket(hash)
 }
 
+// MakeOutcomeKey returns the Pebble key under which PutOutcome stores an outcome.
+func (s *Session) MakeOutcomeKey(recordKey []byte, id kv.TransactionID) []byte {
+	return rowcodec.AppendOutcomeKey(nil, s.store.getOutcomePeriod(id.Deadline), recordKey, id)
+}
+
 // GetOutcome returns the commit timestamp that PutOutcome stored.
 func (s *Session) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp, bool) {
 	s.keyBuffer = rowcodec.AppendOutcomeKey(s.keyBuffer[:0], s.store.getOutcomePeriod(id.Deadline), recordKey, id)

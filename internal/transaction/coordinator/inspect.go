@@ -32,6 +32,10 @@ func (c *Coordinator) InspectTransaction(transactionID []byte, deadline time.Dur
 	}
 	group := c.context.Directory.FindGroup(meta.RecordKey)
 	c.router.Call(group, &wire.Inspect{ID: meta.ID, RecordKey: meta.RecordKey, IsReadOnly: true}, deadline, func(message wire.Message) {
+		if disputed, isDisputed := message.(*wire.RowDisputed); isDisputed {
+			done(Inspection{Failure: newDisputedRowError(group, disputed)})
+			return
+		}
 		outcome, hasResponse := message.(*wire.Outcome)
 		if !hasResponse {
 			done(Inspection{Failure: parakvv1.NewError(reasonUnavailable, "group %d, which holds the record of transaction %v, did not respond", group, meta.ID)})

@@ -26,7 +26,10 @@ func (c *Coordinator) serveGetOutcome(request *parakvv1.GetOutcomeRequest, deadl
 	group := c.context.Directory.FindGroup(meta.RecordKey)
 	c.router.Call(group, &wire.Recover{ID: meta.ID, RecordKey: meta.RecordKey, Urgent: true}, deadline, func(response wire.Message) {
 		outcome, hasResponse := response.(*wire.Outcome)
+		disputed, isDisputed := response.(*wire.RowDisputed)
 		switch {
+		case isDisputed:
+			respond.fail(newDisputedRowError(group, disputed))
 		case !hasResponse || outcome.IsUndecidable || (outcome.Status == wire.StatusUnknown && c.context.Now >= deadline):
 			respond.fail(parakvv1.NewError(reasonUnavailable, "transaction %v is undecided: a group that it wrote to did not respond", meta.ID))
 		case outcome.Status == wire.StatusUnknown:

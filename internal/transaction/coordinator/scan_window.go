@@ -35,6 +35,8 @@ type windowRange struct {
 	result  *wire.ScanResult
 	failure *parakvv1.Error
 	isShed  bool
+	// disputedRowLimit accompanies the failure of a call that has reached a disputed row within that many rows.
+	disputedRowLimit int
 }
 
 // fillPage reads remaining at the page's timestamp, windowSize ranges at a time.
@@ -130,6 +132,8 @@ func (w *scanWindow) startCall(position int) {
 			state.isShed = true
 		case *wire.ScanResult:
 			w.receiveResult(state, response, maxBytes)
+		case *wire.RowDisputed:
+			state.failure, state.disputedRowLimit = w.newReadError(group, response), int(request.MaxRowCount)
 		default:
 			state.failure = w.newReadError(group, response)
 		}
@@ -156,6 +160,11 @@ func (w *scanWindow) consumeResults() {
 	p := w.page
 	for w.consumedCount < len(w.ranges) {
 		switch state := &w.ranges[w.consumedCount]; {
+		case state.disputedRowLimit > p.maxRowCount-len(p.rows):
+			// Earlier ranges have lowered the limit since the call, so the page may end before the disputed row.
+			w.cancelCalls()
+			w.fillPage(p, w.remaining, 1, w.done)
+			return
 		case state.failure != nil:
 			w.fail(state.failure)
 			return

@@ -19,7 +19,7 @@ const (
 	maxKeyBytes     = 2 << 20
 )
 
-// Dispute is one version or change that may be wrong, or an interval with several.
+// Dispute is one version, change or outcome that may be wrong, or an interval with several.
 type Dispute struct {
 	Keys rowcodec.Bounds
 	// Oldest and Newest bound the timestamps of the rows.
@@ -28,6 +28,25 @@ type Dispute struct {
 	Through hlc.Timestamp
 	// MemberDigest identifies the compared replicas. It is zero if disputes with different ones were joined.
 	MemberDigest uint64
+}
+
+// MakeOutcomeDispute takes the well-formed Pebble key of an outcome with that deadline, and copies it.
+func MakeOutcomeDispute(rowKey []byte, deadline hlc.Timestamp) Dispute {
+	return Dispute{Keys: makeOutcomeBounds(rowKey), Oldest: deadline, Newest: deadline}
+}
+
+// makeOutcomeBounds returns an interval that has no other key of an outcome.
+func makeOutcomeBounds(rowKey []byte) rowcodec.Bounds {
+	keys := rowcodec.Bounds{Lower: bytes.Clone(rowKey), Upper: bytes.Clone(rowKey)}
+	// The last byte is the length of the suffix, and the others are a big-endian number.
+	for index := len(rowKey) - 2; index >= rowcodec.SplitKey(rowKey); index-- {
+		keys.Upper[index]++
+		if keys.Upper[index] != 0 {
+			return keys
+		}
+	}
+	keys.Upper = rowcodec.MakePrefixSuccessor(rowcodec.GetPrefix(rowKey))
+	return keys
 }
 
 // MakeDispute takes the well-formed Pebble key of a version or a change, and copies it.
@@ -96,7 +115,7 @@ func (u *Update) Code(c *codec.Codec) {
 }
 
 // IsOrphaned reports whether d outlasts the agreement of u's replicas, because a former one may have had the right version.
-// A disputed change needs no decision, since it expires.
+// A disputed change or outcome needs no decision, since it expires.
 func (u *Update) IsOrphaned(d Dispute) bool {
 	return d.MemberDigest != u.MemberDigest && d.Keys.Overlaps(rowcodec.AllVersions)
 }
@@ -235,6 +254,11 @@ func (s Set) FindKey(span kv.Span, timestamp hlc.Timestamp) (key []byte, found b
 		}
 	}
 	return nil, false
+}
+
+// HasOutcome reports whether the outcome with the Pebble key rowKey may be wrong or missing.
+func (s Set) HasOutcome(rowKey []byte) bool {
+	return len(s.findOverlapping(makeOutcomeBounds(rowKey))) > 0
 }
 
 // FindChange returns the lowest timestamp above after at which a change in spans may be wrong, or

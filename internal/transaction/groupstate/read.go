@@ -132,6 +132,11 @@ func (s *State) FindChangedKey(piece *mvcc.Piece, spans []kv.Span, after hlc.Tim
 	return nil, spans
 }
 
+// MakeOutcomeKey returns the Pebble key that GetOutcome reads.
+func (s *State) MakeOutcomeKey(recordKey []byte, id kv.TransactionID) []byte {
+	return s.session.MakeOutcomeKey(recordKey, id)
+}
+
 // GetOutcome returns the commit timestamp of a transaction whose record was here.
 func (s *State) GetOutcome(recordKey []byte, id kv.TransactionID) (hlc.Timestamp, bool) {
 	return s.session.GetOutcome(recordKey, id)

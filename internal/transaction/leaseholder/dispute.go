@@ -1,12 +1,14 @@
 package leaseholder
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
+	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 )
 
 // A request whose answer could depend on a disputed row gets wire.RowDisputed. A put or a delete without a condition depends on none.
@@ -53,6 +55,20 @@ func (l *Leaseholder) refuseDisputedPrepare(r *request, prepare *wire.Prepare) (
 		}
 	}
 	return l.refuseDisputedSpans(r, prepare.ReadTimestamp, prepare.ReadSpans...)
+}
+
+// refuseDisputedOutcome reports whether it has responded to a request that would read a disputed outcome.
+// A record takes precedence over the outcome and outlives the locks of a commit, so their recovery is never refused.
+func (l *Leaseholder) refuseDisputedOutcome(id kv.TransactionID, recordKey []byte, caller eventloop.Caller) (isRefused bool) {
+	disputes := l.replica.GetDisputes()
+	if disputes.IsEmpty() || !disputes.HasOutcome(l.state.MakeOutcomeKey(recordKey, id)) {
+		return false
+	}
+	if _, hasRecord := l.state.FindRecordStatus(id); hasRecord || l.isPastOutcomeRetention(id) {
+		return false
+	}
+	l.Context.Respond(caller, &wire.RowDisputed{Key: bytes.Clone(recordKey)})
+	return true
 }
 
 // checkDisputedPage returns the refusal of a span deletion or a count, or nil. Expiry skips the disputed rows, which its next pass finds again.

@@ -149,7 +149,9 @@ func (l *Leaseholder) dispatch(message wire.Message, caller eventloop.Caller) {
 	case *wire.Inspect:
 		l.handleInspect(body, caller)
 	case *wire.Recover:
-		l.Recover(body, caller)
+		if !l.refuseDisputedOutcome(body.ID, body.RecordKey, caller) {
+			l.Recover(body, caller)
+		}
 	case *wire.Read:
 		l.handleRead(body, body.Reader, caller)
 	case *wire.Scan:

@@ -72,6 +72,9 @@ func (l *Leaseholder) handleDecide(decide *wire.Decide, caller eventloop.Caller)
 	if !l.admitRequest(decide, caller) || (decide.Record != nil && !l.admitCommand(decide, caller, decide.Record.CountBytes())) {
 		return
 	}
+	if l.refuseDisputedOutcome(decide.ID, decide.RecordKey, caller) {
+		return
+	}
 	l.Context.Clock.Observe(decide.CommitTimestamp)
 	if l.mustOmitCommand(decide.ID) {
 		l.decideWithoutCommand(decide, caller)
@@ -169,7 +172,7 @@ func (l *Leaseholder) findReplicated(query *wire.Query) *wire.QueryResult {
 }
 
 func (l *Leaseholder) handleInspect(inspect *wire.Inspect, caller eventloop.Caller) {
-	if !l.admitRequest(inspect, caller) {
+	if !l.admitRequest(inspect, caller) || l.refuseDisputedOutcome(inspect.ID, inspect.RecordKey, caller) {
 		return
 	}
 	if _, hasRecord := l.state.FindRecordStatus(inspect.ID); hasRecord {

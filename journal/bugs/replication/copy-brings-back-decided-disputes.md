@@ -10,9 +10,16 @@
 
 **Test.** `TestCopyDoesNotBringBackADisputeThatEndsDuringItsExchange` fails without the fix. On three processes, the scan after the decision failed before, and succeeded in both runs with the fix.
 
-**Limits.** A page that ends between the two listings, or during the copy's comparison of that page, can still return. That only refuses keys, and another verification ends it.
-A model that tested this fix on four shared cores saw it in 4 of 5 runs, probably because the copy follows the cursor of the deciding pass.
+## Decided keys still needed a second verification
 
-The same report shows why there were so many disputes: one difference turns off the key lists of the whole group. They could apply outside the disputes once
-a pass has covered every key. No replica stores that fact, since each later pass replaces the final verdict, and a wrong guess would delete the last copy of a row.
-It remains a [known issue](../../../docs/known-issues.md#an-unresolved-row-and-a-long-absence-make-a-group-refuse-further-keys).
+**Found by** a model that tested that fix on four shared cores, in 4 of 6 runs.
+
+**Cause.** The copy follows the cursor of the deciding pass, and reported the rows of a page that the pass had decided since their listing. A page can also end between the two listings of the exchange.
+
+**Fix.** A copy does not report a dispute that it had at the start of its step. That leaves the narrower races, which no message orders.
+So a pass that has decided rows also lists the disputes of its keys at its end, and repeats itself while their number falls.
+
+**Tests.** `TestCopyDoesNotReportADecidedRowAgain` and `TestDecidingPassEndsADisputeThatHasReturned` each fail without their half. On three processes with 100,000 unresolved
+keys and a waiting copy, no key was refused after the decision in two runs.
+
+**Cost and limits.** A decision that leaves a dispute in its keys takes a second pass. A new dispute that is delayed until after the last listing still needs another verification.

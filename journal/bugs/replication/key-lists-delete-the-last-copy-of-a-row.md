@@ -13,6 +13,6 @@ finds them, and its gaps stay open until `parakv verify` has decided them. A pas
 **Failed attempt.** The first version saved the progress of such a copy where v0.1.1 reads it. A model that wrote none of the code rolled the node back, which then served a deleted key.
 The progress now has another key, so v0.1.1 copies again. From that model's reading, a copy also takes no old row for an omission if its reference has row gaps.
 
-**Tests.** `TestKeyListDeletesNothingWhileTheGroupHasADifference`, `TestCatchUpFromAReplicaThatLacksARowRevealsTheDifference` and `TestGroupWithADifferenceKeepsItsVotersAfterARestart` failed before.
+**Tests.** `TestKeyListDeletesNoDisputedRow`, `TestCatchUpFromAReplicaThatLacksARowRevealsTheDifference` and `TestGroupWithADifferenceKeepsItsVotersAfterARestart` failed before.
 
 **Cost.** An absence longer than the history retention, during a difference, leaves the operator more rows to decide. A rollback to v0.1.1 forgets the verdict.

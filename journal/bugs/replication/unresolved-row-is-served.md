@@ -37,4 +37,4 @@ The keys of unresolved rows are unavailable, and so is a backup. Beyond 16,384 d
 **Tests.** `hazards/dispute_test.go`. With the gate closed, all of its tests but the one of a put fail. `TestVerificationDoesNotRestoreARowWhoseDeletionWasCollected` now expects the refusal before the decision.
 On the three processes, the get, the scan, the put and the backup fail with the key's name, also after a kill of all nodes and a lease move. Another key serves, and `--keep rows` brings back 100.
 
-**Not covered.** A cluster that is not finalized. A row that no comparison has reached yet. An outcome whose commit timestamp differs between replicas: refusing it would block the recovery of its locks.
+**Not covered.** A cluster that is not finalized. A row that no comparison has reached yet. Outcomes [followed later](disputed-outcome-is-answered.md).

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -239,7 +238,7 @@ func startScriptWithOnlyCopy(t *testing.T) (*script, *simulation.Host) {
 	return s, complete
 }
 
-func TestKeyListDeletesNothingWhileTheGroupHasADifference(t *testing.T) {
+func TestKeyListDeletesNoDisputedRow(t *testing.T) {
 	s, complete := startScriptWithOnlyCopy(t)
 	const deletedKey = "bob/deleted"
 	s.commitBatch(makePut(deletedKey, "1"))
@@ -256,11 +255,11 @@ func TestKeyListDeletesNothingWhileTheGroupHasADifference(t *testing.T) {
 		s.waitUntil("the deletion is collected", func() bool { return host.GetHorizons().Deletion >= deletedAt })
 	}
 	s.restartHosts(complete)
-	s.requireNoLease(complete) // It still has the deleted key.
+	s.requireNoLease(complete) // It still has the disputed row.
 	// After a rollback, v0.1.1 would take this progress for that of a finished copy.
 	s.requireSuccess(complete.ScanMetadata([]byte("copy/"), func(key, _ []byte) error { return fmt.Errorf("the store has key=%q", key) }))
 
-	s.requireVerification(kv.MakePointSpan([]byte(deletedKey)), verification.KeepDeletions, 1, 1)
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 1)
 	s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
 	s.awaitClosedRowGaps(complete)
 	s.readFromEachReplica(func() {
@@ -286,21 +285,6 @@ func TestCatchUpFromAReplicaThatLacksARowRevealsTheDifference(t *testing.T) {
 	s.runFor(quietPeriod)
 	s.requireVerification(savingsSpan, verification.KeepRows, 3, 0)
 	s.readFromEachReplica(func() { s.requireSuccess(s.checkSavings()) })
-}
-
-// The two others hold exactly what they would after a deletion of the row that they have collected.
-func TestCatchUpKeepsTheLastCopyOfARowBeforeAnyVerification(t *testing.T) {
-	s := startScriptWithCollection(t)
-	leader, follower, complete := s.getInitialMembers(bob)
-	s.missCollectedDeletion(complete, "bob/temporary")
-	leader.ClearRows(savingsSpan)
-	follower.ClearRows(savingsSpan)
-	s.restartHosts(complete)
-	s.awaitEvent("snapshot_state_installed")
-	s.runFor(stepTimeout)
-	_, err := s.observer.RunVerification(savingsSpan, verification.KeepRows)
-	s.requireSuccess(err)
-	testcheck.ExpectFailure(t, "A long absence can delete the last copy of a row that an earlier release lost twice", s.checkSavings())
 }
 
 // The edit stands for a comparison that had passed the keys, a rollback, and a stream of v0.1.1 whose key list omitted them.
@@ -395,6 +379,7 @@ func TestCopyGetsOmittedRowsBelowACollectedDeletion(t *testing.T) {
 func TestOperatorDecidesBetweenTwoUncheckedCopiesWithoutTheThirdVoter(t *testing.T) {
 	s, complete := startScriptWithOnlyCopy(t)
 	lost, other, _ := s.getInitialMembers(bob)
+	removeUncomparedMarks(other, complete)
 	s.missCollectedDeletion(other, "bob/deleted/1")
 	s.restartHosts(other)
 	s.requireNoLease(other)

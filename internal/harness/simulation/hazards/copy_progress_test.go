@@ -1,12 +1,10 @@
 package hazards
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -67,12 +65,32 @@ func TestCopyOmitsTheRowsThatItsReceiverHasAppliedSinceTheGap(t *testing.T) {
 	heldRows.releaseMessages()
 	s.awaitRows(receiver)
 
-	var violation error
-	const missedBytes = missedRowCount * missedValueBytes
-	if receivedBytes := int(s.countEvents("snapshot_byte_received")); receivedBytes > 2*missedBytes {
-		violation = fmt.Errorf("received_bytes=%d exceeds twice missed_bytes=%d", receivedBytes, missedBytes)
+	requireBelow(s, "received_bytes", int(s.countEvents("snapshot_byte_received")), 2*missedRowCount*missedValueBytes+1)
+}
+
+func TestCopyOmitsTheRowsThatItsReceiverHasAppliedBetweenTwoGaps(t *testing.T) {
+	const missedRowCount, missedValueBytes = 4, 64 << 10
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: 64 << 10, SnapshotChunkBytes: 64 << 10})
+	_, receiver, _ := s.getInitialMembers(bob)
+	commitMissedRows := func(prefix string) {
+		s.commitBatch(makePuts(prefix, missedRowCount, strings.Repeat("w", missedValueBytes))...)
+		s.runFor(time.Second)
 	}
-	testcheck.ExpectFailure(t, "A replica that catches up under heavy writes stores them twice", violation)
+	killHosts(receiver)
+	commitMissedRows(bob + "/!")
+	heldRows := s.openRowGap(receiver)
+	s.commitBulkRows()
+	s.commitBatch(makeTransfer(1)...)
+	s.runFor(quietPeriod)
+	stateCount := s.countEvents("snapshot_state_installed")
+	reconnect := s.cluster.Network.Isolate(receiver)
+	commitMissedRows(bob + "/#")
+	s.runFor(stepTimeout)
+	reconnect()
+	s.waitUntil("another state", func() bool { return s.countEvents("snapshot_state_installed") > stateCount })
+	heldRows.dropMessages()
+	s.awaitRows(receiver)
+	requireBelow(s, "received_bytes", int(s.countEvents("snapshot_byte_received")), 4*missedRowCount*missedValueBytes)
 }
 
 func TestCopyIsPacedOnlyWhileTheSyncsOfOneSideAreSlow(t *testing.T) {
