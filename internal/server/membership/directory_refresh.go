@@ -2,10 +2,13 @@ package membership
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
 const (
@@ -39,6 +42,9 @@ func listDirectoryChanges(ctx context.Context, node Node, request *parakvv1.Prob
 	if d := node.GetDirectory(); request.DirectoryVersion == 0 || request.DirectoryVersion >= d.Version || request.Caller.GetClusterId() != d.ClusterID {
 		return nil
 	}
+	if change := encodeDecommissionNotice(node.GetDirectory(), request.Caller); change != nil {
+		return [][]byte{change}
+	}
 	result := make(chan [][]byte, 1)
 	node.ListDirectoryChanges(request.DirectoryVersion, func(changes [][]byte) { result <- changes })
 	select {
@@ -47,4 +53,19 @@ func listDirectoryChanges(ctx context.Context, node Node, request *parakvv1.Prob
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// encodeDecommissionNotice returns d in the latest cluster version of caller, if that is decommissioned and cannot decode the active
+// one. No finalization waits for such a node. It exits when it adopts the result, so it never runs at that version.
+func encodeDecommissionNotice(d *directory.Directory, caller *parakvv1.Member) []byte {
+	isDecommissioned := slices.ContainsFunc(d.Nodes, func(node directory.Node) bool {
+		return node.StoreID == caller.GetStoreId() && node.Retired && node.State == directory.NodeDecommissioned
+	})
+	version := caller.GetMaxClusterVersion()
+	if !isDecommissioned || version < uint32(clusterversion.Earliest) || version >= uint32(d.ActiveVersion) {
+		return nil
+	}
+	notice := *d
+	notice.ActiveVersion = clusterversion.Version(version)
+	return notice.EncodeFullChange()
 }
