@@ -56,14 +56,24 @@ func (n *Node) AbandonNode(id kv.NodeID, done func(error)) {
 func (n *Node) addAbandonment(id kv.NodeID) bool {
 	isNew := n.liveness.AddAbandonment(id)
 	if isNew {
-		n.abandonedNodeCount.Add(1)
+		abandoned := n.liveness.ListAbandonedNodes()
+		n.abandonedNodes.Store(&abandoned)
+		n.updateClockOffset(n.GetDirectory())
 	}
 	return isNew
 }
 
+// listAbandonedNodes is liveness.Tracker.ListAbandonedNodes for any goroutine.
+func (n *Node) listAbandonedNodes() []kv.NodeID {
+	if abandoned := n.abandonedNodes.Load(); abandoned != nil {
+		return *abandoned
+	}
+	return nil
+}
+
 // hasMissedAbandonment reports whether the sender of header, which is nil for the node itself, knows more abandonments.
 func (n *Node) hasMissedAbandonment(header *wire.FrameHeader) bool {
-	return header != nil && header.AbandonedNodeCount > n.abandonedNodeCount.Load()
+	return header != nil && header.AbandonedNodeCount > uint64(len(n.listAbandonedNodes()))
 }
 
 func (c *controlLoop) checkAbandonedNodeID(id kv.NodeID) error {

@@ -19,7 +19,12 @@ func (n *Node) CheckChangeFeedStart(after hlc.Timestamp) *parakvv1.Error {
 	if !n.IsReady() {
 		return n.newNotReadyError()
 	}
-	return changefeed.CheckStart(n.GetDirectory(), after, n.clock.Peek(), n.liveness.GetClockStep())
+	d := n.GetDirectory()
+	if !d.HasIssuerOf(after) && d.HasIssuerWithOffset(after, n.getNodeIDOffset(d)) {
+		return parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"after_timestamp=%d follows an abandonment that directory_version=%d has yet to record; see 'parakv status'", after, d.Version)
+	}
+	return changefeed.CheckStart(d, after, n.clock.Peek(), n.liveness.GetClockStep())
 }
 
 // SendChangeRead calls done on a loop, with the response for changefeed.Merger.HandleResult. Any goroutine may call it.

@@ -79,8 +79,6 @@ type Config struct {
 	ReplaceResponse func(*parakvv1.Request, *parakvv1.Response) *parakvv1.Response
 	// ToleratedStall is as in liveness.Config.
 	ToleratedStall time.Duration
-	// IgnoresAbandonmentTime is as in liveness.Config.
-	IgnoresAbandonmentTime bool
 	// MinBlockingLimit is as in coordinator.Coordinator.
 	MinBlockingLimit time.Duration
 	// MaxVerificationPause, unless it is zero, shortens the pauses of the background verification.

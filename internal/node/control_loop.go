@@ -57,8 +57,7 @@ func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDire
 		RequestTick: func() { c.post(c.scheduleLivenessTick) },
 		OnRollback:  c.handleRollbackProof,
 
-		ToleratedStall:         n.config.ToleratedStall,
-		IgnoresAbandonmentTime: n.config.IgnoresAbandonmentTime,
+		ToleratedStall: n.config.ToleratedStall,
 	})
 	c.loop = newLoop(n, n.config.ShardCount, c)
 	c.warmUp.isActive.Store(stored.incarnation > 1 || c.hasJoinedInThisRun)

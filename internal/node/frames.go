@@ -119,7 +119,7 @@ func (r *runner) sendFrame(frame *outgoingFrame) {
 		Clock: n.clock.Peek(), RunID: n.run.ID, Incarnation: uint64(n.run.Incarnation), LogPosition: n.durablePosition.Load(),
 		QueueDelay: uint64(r.queueDelay), Queueing: uint64(r.pacing.GetQueueing()),
 		DirectoryVersion: d.Version, RestoreState: d.Maintenance.GetRestoreState(),
-		HistoryID: d.GetHistoryID(d.Version), AbandonedNodeCount: n.abandonedNodeCount.Load(),
+		HistoryID: d.GetHistoryID(d.Version), AbandonedNodeCount: uint64(len(n.listAbandonedNodes())),
 		Bulk:    r.loop.context.Bulk.MakeReport(r.now),
 		BatchAt: tracing.MakeInstant(r.now), SentAt: tracing.MakeInstant(n.environment.ReadMonotonic()),
 	}

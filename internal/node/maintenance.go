@@ -123,7 +123,7 @@ func (n *Node) recordOpening(current, next *directory.Directory, request *parakv
 		next.Maintenance.RestoredThrough = 0
 	}
 	next.SetRestoredAgeTime(hlc.Timestamp(request.AgeTimestamp))
-	if failure := next.CheckRestoredAges(next.ExpiryRules, next.Maintenance.HistoryStart, hlc.Step{}); failure != nil && !request.Abandoned {
+	if failure := next.CheckRestoredAges(next.ExpiryRules, next.Maintenance.HistoryStart, hlc.Step{}); failure != nil {
 		return parakvv1.NewError(failure.Reason, "%s, or first run 'parakv expiry remove' on the closed cluster", failure.Message)
 	}
 	return convertSupersession(errors.Join(next.RecordCommand(directory.SettingsSubject, 0), next.RecordExpiryCommand(current, 0, n.clock.Now())))
@@ -151,9 +151,9 @@ func (n *Node) advanceClockForRestore(minClusterTime hlc.Timestamp) *parakvv1.Er
 	return nil
 }
 
-// hasMissedRestoreChange reports whether the sender of header knows of the start or end of a restore, and this node does not.
-// The node drops that peer's data until it has the directory. Otherwise it could serve other clients from restored
-// rows, or a restore on top of those clients' writes.
+// hasMissedRestoreChange reports whether the sender of header knows of the start or end of a restore, or of the record of an
+// abandonment, and this node does not. The node drops that peer's data until it has the directory. Otherwise it could serve other
+// clients from restored rows, a restore on top of those clients' writes, or a feed from the position of a lost commit.
 func (n *Node) hasMissedRestoreChange(header *wire.FrameHeader) bool {
 	d := n.GetDirectory()
 	return header.DirectoryVersion > d.Version && header.RestoreState != d.Maintenance.GetRestoreState()
@@ -162,7 +162,7 @@ func (n *Node) hasMissedRestoreChange(header *wire.FrameHeader) bool {
 // abortAtRestoreChange ends the transactions that were admitted under an earlier restore state.
 func (s *shard) abortAtRestoreChange() {
 	if state := s.context.Directory.Maintenance.GetRestoreState(); state != s.restoreState {
-		s.coordinator.AbortTransactions(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "a restore closed or opened the cluster during the transaction"))
+		s.coordinator.AbortTransactions(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "a restore closed or opened the cluster during the transaction, or an operator abandoned a node"))
 		s.restoreState = state
 	}
 }
@@ -182,9 +182,9 @@ func (n *Node) recheckRead(request *parakvv1.Request, response *parakvv1.Respons
 		failure = newRestoreError(d.Maintenance.RestoreID, request.RestoreId)
 	case chosenTimestamp != 0 && chosenTimestamp < d.Maintenance.HistoryStart:
 		failure = d.NewHistoryExpiredError(chosenTimestamp, n.clock.Peek())
-	case chosenTimestamp != 0 && d.Maintenance.GetNodeIDOffset() != 0:
-		// A snapshot or a paged scan that began on the source would combine the rows of two clusters.
-		failure = d.CheckTimestampOrigin("read_timestamp", chosenTimestamp)
+	case chosenTimestamp != 0 && n.getNodeIDOffset(d) != 0:
+		// A snapshot or a paged scan that began on the source, or before an abandonment, would combine the rows of two histories.
+		failure = d.CheckOriginWithOffset("read_timestamp", chosenTimestamp, n.getNodeIDOffset(d))
 	}
 	if failure == nil {
 		return response

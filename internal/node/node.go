@@ -52,8 +52,8 @@ type Node struct {
 	isProcessingDisabled       atomic.Bool
 	// drainGraceDeadline is the monotonic time at which drainGracePeriod ends, or zero.
 	drainGraceDeadline atomic.Int64
-	// abandonedNodeCount is the length of liveness.ListAbandonedNodes.
-	abandonedNodeCount atomic.Uint64
+	// abandonedNodes is liveness.ListAbandonedNodes, or nil.
+	abandonedNodes atomic.Pointer[[]kv.NodeID]
 	// exitDeadline is the monotonic time at which a log-only node stops waiting for its requests, or zero.
 	exitDeadline  atomic.Int64
 	sendFilter    atomic.Pointer[SendFilter]

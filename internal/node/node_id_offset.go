@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
@@ -24,10 +25,22 @@ func (n *Node) chooseRun(incarnation uint32) {
 
 // storeDirectory changes the clock first, so that no request that next admits gets a timestamp with an earlier node ID offset.
 func (n *Node) storeDirectory(next *directory.Directory) {
-	if !n.config.IgnoresNodeIDOffset {
-		n.clock.SetNodeIDOffset(next.Maintenance.GetNodeIDOffset())
-	}
+	n.updateClockOffset(next)
 	n.directory.Store(next)
+}
+
+func (n *Node) updateClockOffset(d *directory.Directory) {
+	if !n.config.IgnoresNodeIDOffset {
+		n.clock.SetNodeIDOffset(n.getNodeIDOffset(d))
+	}
+}
+
+// getNodeIDOffset anticipates the record of an abandonment, because groups resume before d has it. Any goroutine may call it.
+func (n *Node) getNodeIDOffset(d *directory.Directory) uint32 {
+	if slices.ContainsFunc(n.listAbandonedNodes(), func(id kv.NodeID) bool { return !d.HasAbandonedNode(id) }) {
+		return d.GetNextNodeIDOffset()
+	}
+	return d.Maintenance.GetNodeIDOffset()
 }
 
 // needsPlainNodeIDs reports whether d has an offset that a member ignores or has ignored, and does not record that yet.

@@ -63,7 +63,8 @@ func (n *Node) distributeEnvelopes(from kv.NodeID, header *wire.FrameHeader, del
 			return n.checkMessageVersion(envelope.Version)
 		}
 		target := n.findLoop(&envelope, kind)
-		if kind.IsForReplica() && n.hasMissedAbandonment(header) {
+		// A node that has missed an abandonment would accept a read at the timestamp of a lost commit.
+		if (kind.IsForReplica() || kind == wire.KindReadResult || kind == wire.KindScanResult) && n.hasMissedAbandonment(header) {
 			target = nil
 		}
 		switch last := len(runs) - 1; {

@@ -79,7 +79,7 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 	clusterTime := d.node.ReadClusterTime()
 	lastRuleChange, previousRuleChange := current.GetRuleChangeTimes()
 	response := &parakvv1.GetRestoreResponse{
-		EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version, HistoryStart: uint64(current.Maintenance.HistoryStart),
+		EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version,
 		ClusterTime: uint64(clusterTime), ClockStep: describeStep(d.node.GetClockStep()), RestoreStep: describeStep(current.GetRestoreStep()),
 		LastRuleChangeTimestamp: uint64(lastRuleChange), PreviousRuleChangeTimestamp: uint64(previousRuleChange),
 		AbandonmentTimestamp: uint64(max(current.GetAbandonmentTime(), d.node.GetAbandonmentHorizon())),
@@ -87,6 +87,13 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 	}
 	for _, step := range d.node.GetStepHistory() {
 		response.StepHistory = append(response.StepHistory, describeStep(step))
+	}
+	response.LateAbandonmentTimestamp = uint64(current.GetLateAbandonmentTime())
+	if current.HasUndatedAbandonment() {
+		response.LateAbandonmentTimestamp = response.AbandonmentTimestamp
+	}
+	if current.Maintenance.HistoryStart.Microseconds() != 0 {
+		response.HistoryStart = uint64(current.Maintenance.HistoryStart)
 	}
 	if !current.IsRestoreProvisional() {
 		response.RestoreId, response.RestoredThrough = current.Maintenance.RestoreID, uint64(current.Maintenance.RestoredThrough)

@@ -162,6 +162,7 @@ The [design decisions](../README.md) have their own index.
 - [A rebuild waited for a source whose disk stalled on reads](recovery/rebuild-waits-for-source-with-stalled-disk-reads.md)
 - [A rejected copy cost the original its vote](recovery/rejected-copy-costs-the-original-its-vote.md)
 - [A decommissioned or abandoned node rejoined after damage](recovery/removed-node-rejoins-after-damage.md)
+- [A decommissioned node of an earlier release kept running after the finalization](recovery/decommissioned-node-outlives-the-finalization.md)
 - [A decommissioned node did not sync the deletion of its data](recovery/decommission-does-not-sync-its-deletion.md)
 - [The original of a moved disk was accepted after a restart](recovery/restarted-original-of-a-file-copy-is-accepted.md)
 - [A stream of rows that its source restarted skipped rows](recovery/restarted-row-stream-skips-rows.md)
@@ -419,7 +420,12 @@ The [design decisions](../README.md) have their own index.
 - [A rollback to v0.1.1 expired restored rows early](backup/rollback-expires-restored-rows.md)
 - [A promotion that the cluster version refused still ended the standby](backup/refused-promotion-ends-the-standby.md)
 - [The upgrade did not end a running backup that had passed an abandonment](backup/running-backup-passes-a-dated-abandonment.md)
-- [The time of an abandonment can precede the commits that it lost](backup/abandonment-time-precedes-lost-commits.md)
+- [The time of an abandonment could precede the commits that it lost](backup/abandonment-time-precedes-lost-commits.md)
+- [A restore combined the commits on both sides of an abandonment of v0.1.1](backup/restore-combines-both-sides-of-an-abandonment.md)
+- [The finalization ended feeds too late, or not at all](backup/finalization-and-earlier-abandonments.md)
+- [A backup's check for an abandonment passed without the system group](backup/abandonment-check-passes-without-the-system-group.md)
+- [An abandonment made recently deleted keys read as if they had never existed](backup/abandonment-forgets-recent-deletions.md)
+- [`restore --abandon` skipped the check of the restored rows' ages](backup/abandoned-restore-skips-the-check-of-ages.md)
 - [A second restore counted the delay of the first as age](backup/second-restore-counts-the-first-delay.md)
 - [A full location could not be pruned](backup/full-location-cannot-be-pruned.md)
 - [A restore expired the idempotency keys that its runbook relied on](backup/restore-counts-its-delay-as-age.md)

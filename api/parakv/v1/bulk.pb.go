@@ -338,14 +338,17 @@ type GetRestoreResponse struct {
 	// When the last two changes of the expiry rules were proposed. Zero is unknown.
 	LastRuleChangeTimestamp     uint64 `protobuf:"varint,9,opt,name=last_rule_change_timestamp,json=lastRuleChangeTimestamp,proto3" json:"last_rule_change_timestamp,omitempty"`
 	PreviousRuleChangeTimestamp uint64 `protobuf:"varint,10,opt,name=previous_rule_change_timestamp,json=previousRuleChangeTimestamp,proto3" json:"previous_rule_change_timestamp,omitempty"`
-	// Above every commit that an abandonment of a node may have lost, or zero.
+	// When the latest abandonment of a node happened, by the remaining clocks, or zero.
 	AbandonmentTimestamp uint64 `protobuf:"varint,11,opt,name=abandonment_timestamp,json=abandonmentTimestamp,proto3" json:"abandonment_timestamp,omitempty"`
 	// Steps of any size and age, in order. They may repeat clock_step.
 	StepHistory []*ClockStep `protobuf:"bytes,12,rep,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
 	// Nodes of v0.1 do not set it, and run only at version 1.
 	ActiveClusterVersion uint32 `protobuf:"varint,13,opt,name=active_cluster_version,json=activeClusterVersion,proto3" json:"active_cluster_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Zero unless v0.1.1 or an earlier release has abandoned a node. That happened at an unknown time before this one,
+	// and feeds may have passed it. Nodes of v0.2.0 and earlier releases do not set it.
+	LateAbandonmentTimestamp uint64 `protobuf:"varint,14,opt,name=late_abandonment_timestamp,json=lateAbandonmentTimestamp,proto3" json:"late_abandonment_timestamp,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -465,6 +468,13 @@ func (x *GetRestoreResponse) GetStepHistory() []*ClockStep {
 func (x *GetRestoreResponse) GetActiveClusterVersion() uint32 {
 	if x != nil {
 		return x.ActiveClusterVersion
+	}
+	return 0
+}
+
+func (x *GetRestoreResponse) GetLateAbandonmentTimestamp() uint64 {
+	if x != nil {
+		return x.LateAbandonmentTimestamp
 	}
 	return 0
 }
@@ -915,7 +925,7 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\x91\x05\n" +
+	"\x11GetRestoreRequest\"\xcf\x05\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
@@ -932,7 +942,8 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	" \x01(\x04R\x1bpreviousRuleChangeTimestamp\x123\n" +
 	"\x15abandonment_timestamp\x18\v \x01(\x04R\x14abandonmentTimestamp\x127\n" +
 	"\fstep_history\x18\f \x03(\v2\x14.parakv.v1.ClockStepR\vstepHistory\x124\n" +
-	"\x16active_cluster_version\x18\r \x01(\rR\x14activeClusterVersion\"e\n" +
+	"\x16active_cluster_version\x18\r \x01(\rR\x14activeClusterVersion\x12<\n" +
+	"\x1alate_abandonment_timestamp\x18\x0e \x01(\x04R\x18lateAbandonmentTimestamp\"e\n" +
 	"\tClockStep\x12#\n" +
 	"\rend_timestamp\x18\x01 \x01(\x04R\fendTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x02 \x01(\x04R\x14durationMicroseconds\"\x94\x02\n" +

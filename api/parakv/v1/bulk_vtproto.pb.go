@@ -306,6 +306,11 @@ func (m *GetRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LateAbandonmentTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateAbandonmentTimestamp))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ActiveClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveClusterVersion))
 		i--
@@ -879,6 +884,9 @@ func (m *GetRestoreResponse) SizeVT() (n int) {
 	}
 	if m.ActiveClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveClusterVersion))
+	}
+	if m.LateAbandonmentTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LateAbandonmentTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1842,6 +1850,25 @@ func (m *GetRestoreResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ActiveClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateAbandonmentTimestamp", wireType)
+			}
+			m.LateAbandonmentTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateAbandonmentTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3338,6 +3365,25 @@ func (m *GetRestoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ActiveClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateAbandonmentTimestamp", wireType)
+			}
+			m.LateAbandonmentTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateAbandonmentTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,10 +14,27 @@ import (
 // CheckNoAbandonment follows the last read at timestamp. A leaseholder refuses a read from before an
 // abandonment, but not one of v0.1.1 or earlier.
 func (c *Cluster) CheckNoAbandonment(ctx context.Context, timestamp client.Timestamp) error {
-	if abandonedAt := client.Timestamp(c.findStateOfLaterRelease(ctx).GetAbandonmentTimestamp()); timestamp < abandonedAt {
+	state, err := c.GetStateWithAbandonments(ctx)
+	if err != nil {
+		return fmt.Errorf("check that no node was abandoned after snapshot_timestamp=%d: %w", timestamp, err)
+	}
+	if abandonedAt := client.Timestamp(state.GetAbandonmentTimestamp()); timestamp < abandonedAt {
 		return fmt.Errorf("%w: snapshot_timestamp=%d precedes abandoned_at=%d, when the cluster may have lost commits", client.ErrHistoryExpired, timestamp, abandonedAt)
 	}
 	return nil
+}
+
+// GetStateWithAbandonments is GetRestoreState from a node that reports abandonments, or nil if only nodes of v0.1.1 respond.
+func (c *Cluster) GetStateWithAbandonments(ctx context.Context) (*parakvv1.GetRestoreResponse, error) {
+	if state := c.findStateOfLaterRelease(ctx); state != nil {
+		return state, nil
+	}
+	// Either all nodes run v0.1.1, or the system group is unavailable. This call waits for the latter.
+	state, err := c.GetRestoreState(ctx)
+	if err == nil && state.ClusterTime == 0 {
+		state = c.findStateOfLaterRelease(ctx)
+	}
+	return state, err
 }
 
 // findStateOfLaterRelease returns the state of the first node that responds and runs a release after v0.1.1, or nil.

@@ -35,10 +35,7 @@ func CheckRestoreTarget(state *parakvv1.GetRestoreResponse) error {
 
 // FinishRestore opens the cluster if it passes CheckRestoreTarget. The parameters are those of parakvv1.SetRestoreRequest.
 func (c *Cluster) FinishRestore(ctx context.Context, restoreID uint64, minClusterTime client.Timestamp, ageTimestamp uint64) error {
-	state, err := c.GetRestoreState(ctx)
-	if err == nil && state.ClusterTime == 0 {
-		state = c.findStateOfLaterRelease(ctx) // A node of v0.1.1 reports no abandonment.
-	}
+	state, err := c.GetStateWithAbandonments(ctx)
 	if err := cmp.Or(err, CheckRestoreTarget(state)); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 )
 
@@ -20,19 +21,24 @@ const (
 	minAbandonmentStall = time.Second
 )
 
-// checkSingleHistory fails if the backup has passed an abandonment, as it can while a leaseholder runs v0.1.1, or with
-// lost commits from clocks that were ahead. The feed refuses only a position below the time of the abandonment.
+// checkSingleHistory fails if the backup has passed an abandonment that an earlier release recorded. It waits out an outage of the cluster.
 func (a *archiver) checkSingleHistory(ctx context.Context, m *manifest) error {
-	if err := a.cluster.CheckNoAbandonment(ctx, m.Snapshots[0].Timestamp); err != nil {
-		return fmt.Errorf("%w; a restore or a standby that passes an abandonment may combine lost commits with later ones", err)
+	for {
+		err := a.cluster.CheckNoAbandonment(ctx, m.Snapshots[0].Timestamp)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // The caller accepts no further event, and the end of ctx is no failure.
+		case !errors.Is(err, client.ErrUnavailable):
+			return err
+		}
+		a.cluster.ReportWarning(err)
 	}
-	return nil
 }
 
 // recordEnd tells the standbys why the backup cannot grow.
 func (a *archiver) recordEnd(ctx context.Context, cause error) error {
 	_, err := a.store.OpenSubstore(a.writer.getManifest().getLastRun().getName()).PutObject(ctx, endName, []byte(cause.Error()), objectstore.Absent)
-	return err
+	return errors.Join(err, a.markMixedHistory(ctx))
 }
 
 // checkNotEnded fails if the last run has found that the backup cannot grow.
@@ -42,6 +48,9 @@ func (s *Source) checkNotEnded(ctx context.Context) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if err := s.checkUnmixedHistory(ctx, 0, s.manifest.RecoveryPoint); err != nil {
+		return fmt.Errorf("the backup has ended with cause=%q: %w", cause, err)
 	}
 	return fmt.Errorf("the backup has ended at recovery_point=%s with cause=%q; this standby can be promoted to that timestamp, "+
 		"but gets no later commit, so create another from a new backup", FormatTimestamp(s.manifest.RecoveryPoint), cause)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -43,8 +44,12 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 	nodes := servertest.StartCluster(t, servertest.Options{ChangeRetention: time.Hour})
 	source, store := connectToCluster(t, nodes), objectstore.Directory(t.TempDir())
 	archive := source.startArchive(store, ArchiveOptions{})
-	archive.waitUntilRestorable(source.commitRandomChanges(1))
+	archive.waitUntilRestorable(0)
+	consistent := archive.waitUntilRestorable(source.commitRandomChanges(1))
+	expectedRows := source.readRows(consistent)
 	testcheck.RequireNoError(t, archive.stop())
+	standby, target := startCluster(t, 0), startCluster(t, 0)
+	standby.loadStandby(store)
 
 	// The recovery point passes the abandonment, as with leaseholders of v0.1.1.
 	position := abandonLastNode(t, nodes, source)
@@ -53,6 +58,12 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 	m.RecoveryPoint = position
 	_, err = writeManifest(t.Context(), store, m, version)
 	testcheck.RequireNoError(t, err)
+
+	var violation error
+	if err := target.restoreUntil(store, 0); !errors.Is(err, errMixedHistory) {
+		violation = fmt.Errorf("error=%w before the backup command has run again, expected errMixedHistory", err)
+	}
+	testcheck.ExpectFailure(t, "A backup that has passed an abandonment of v0.1.1 shows that only after the upgrade", violation)
 
 	archive = source.startArchive(store, ArchiveOptions{})
 	waitUntil(t, "the backup has ended or continued", func() bool {
@@ -63,13 +74,41 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 		t.Errorf("error=%v, expected ErrHistoryExpired", err)
 	}
 
-	m, _, err = readManifest(t.Context(), store)
-	testcheck.RequireNoError(t, err)
-	var violation error
-	if m.RecoveryPoint >= position {
-		violation = fmt.Errorf("recovery_point=%d, expected one before the abandonment", m.RecoveryPoint)
+	_, promotionErr := standby.promote(store)
+	for name, err := range map[string]error{"restore": target.restoreUntil(store, 0), "promotion": promotionErr, "follower": openSource(t, store).checkNotEnded(t.Context())} {
+		if !errors.Is(err, errMixedHistory) {
+			t.Errorf("%s: error=%v, expected errMixedHistory", name, err)
+		}
 	}
-	testcheck.ExpectFailure(t, "A backup or a feed that has passed an abandonment of v0.1.1 keeps its lost commits", violation)
+	testcheck.RequireNoError(t, target.restoreUntil(store, consistent))
+	if actualRows := target.readRows(target.readTimestamp()); !maps.Equal(actualRows, expectedRows) {
+		t.Errorf("rows=%v, expected %v", actualRows, expectedRows)
+	}
+}
+
+func TestBackupThatHasEndedAtAnAbandonmentStaysRestorable(t *testing.T) {
+	nodes := servertest.StartCluster(t, servertest.Options{ChangeRetention: time.Hour})
+	source, store := connectToCluster(t, nodes), objectstore.Directory(t.TempDir())
+	archive := source.startArchive(store, ArchiveOptions{})
+	archive.waitUntilRestorable(source.commitRandomChanges(1))
+	testcheck.RequireNoError(t, archive.stop())
+	abandonLastNode(t, nodes, source)
+	if err := source.startArchive(store, ArchiveOptions{}).wait(); !errors.Is(err, client.ErrHistoryExpired) {
+		t.Errorf("error=%v, expected ErrHistoryExpired", err)
+	}
+	testcheck.RequireNoError(t, startCluster(t, 0).restoreUntil(store, 0))
+}
+
+func TestOnlyAnAbandonmentThatTheSegmentsMayPassIsMarked(t *testing.T) {
+	m := &manifest{Snapshots: []snapshot{{Timestamp: 10}}, RecoveryPoint: 20}
+	for _, test := range []struct{ latest, late, expected uint64 }{
+		{0, 0, 0}, {5, 0, 0}, {5, 5, 0}, {15, 0, 15}, {15, 5, 15}, {25, 0, 0}, {25, 5, 0}, {25, 15, 15}, {25, 25, 25},
+	} {
+		actual := m.findPassedAbandonment(&parakvv1.GetRestoreResponse{AbandonmentTimestamp: test.latest, LateAbandonmentTimestamp: test.late})
+		if uint64(actual) != test.expected {
+			t.Errorf("%+v: abandoned_at=%d", test, actual)
+		}
+	}
 }
 
 func TestRunningBackupChecksForAnAbandonmentAfterAStall(t *testing.T) {

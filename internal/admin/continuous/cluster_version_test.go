@@ -68,3 +68,15 @@ func TestUnfinalizedStandbyOpensAfterTheRemovalOfItsOwnRule(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	standby.checkEqualsSource(p.testCluster, at)
 }
+
+func TestUnfinalizedStandbyWithAnOwnRuleIsNotOpenedByAbandoningItsRestore(t *testing.T) {
+	p, standby := startUnfinalizedStandby(t)
+	testcheck.RequireNoError(t, standby.DB.SetExpiryRule(t.Context(), auditRule))
+	_, err := AbandonRestore(t.Context(), standby.Cluster)
+	testcheck.CheckErrorText(t, err, "parakv expiry remove")
+	standby.requireStandby(p.store)
+
+	testcheck.RequireNoError(t, standby.DB.RemoveExpiryRule(t.Context(), auditRule.Prefix))
+	_, err = AbandonRestore(t.Context(), standby.Cluster)
+	testcheck.RequireNoError(t, err)
+}

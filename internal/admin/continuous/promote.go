@@ -130,6 +130,9 @@ func (r *replay) selectFinalLimit(ctx context.Context, options PromoteOptions) (
 		return 0, fmt.Errorf("read the backup at location=%q: %w; pass its LOCATION and flags, or --skip-backup if it is lost", r.row.Origin.Location, err)
 	}
 	limit, _, err = r.row.selectLimit(kindPromotion, r.source.manifest.RecoveryPoint)
+	if err == nil {
+		err = r.source.checkUnmixedHistory(ctx, 0, limit)
+	}
 	return limit, err
 }
 

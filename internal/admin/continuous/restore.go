@@ -206,6 +206,12 @@ func (e snapshotError) Unwrap() error { return e.error }
 
 // verifyRestore reads what this process needs to reach limit from start.
 func (s *Source) verifyRestore(ctx context.Context, cluster *bulk.Cluster, start *snapshot, limit client.Timestamp, options RestoreOptions) (*backup.Source, error) {
+	// Only the operator can know the time of the abandonment, and passes it as Until.
+	if err := s.checkUnmixedHistory(ctx, start.Timestamp, limit); errors.Is(err, errMixedHistory) && options.Until != 0 {
+		cluster.ReportWarning(err)
+	} else if err != nil {
+		return nil, err
+	}
 	if !options.Follows && options.Part.Number <= 1 {
 		if _, err := s.verifySegments(ctx, start, limit, cluster.OnProgress); err != nil {
 			return nil, err

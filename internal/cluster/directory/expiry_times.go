@@ -19,6 +19,8 @@ const (
 	abandonmentTimeSubject
 	// abandonmentDatingSubject holds a version, as other commands do.
 	abandonmentDatingSubject
+	// offsetRecordSubject has the version of the latest Abandonment whose record advanced the node ID offset.
+	offsetRecordSubject
 )
 
 func (d *Directory) putValue(subject kv.NodeID, value hlc.Timestamp) {

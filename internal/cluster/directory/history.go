@@ -34,7 +34,8 @@ func MakeHistoryID(abandonedAt hlc.Timestamp, random uint64) uint64 {
 	return uint64(hlc.MakeTimestamp(max(abandonedAt.Microseconds(), 1), uint32(random)&hlc.MaxNodeID&^1))
 }
 
-// GetAbandonmentTime returns a timestamp above every commit that an abandonment may have lost, or zero.
+// GetAbandonmentTime returns the time of the latest abandonment by the remaining clocks, or zero.
+// A lost commit may be above it, but then fails CheckTimestampOrigin.
 func (d *Directory) GetAbandonmentTime() hlc.Timestamp {
 	if len(d.Abandonments) == 0 {
 		return 0
@@ -67,13 +68,29 @@ func (d *Directory) DateAbandonments(now hlc.Timestamp) *Directory {
 	next := d.MakeSuccessor()
 	next.putValue(abandonmentTimeSubject, max(now, d.GetAbandonmentTime()))
 	next.putCommand(abandonmentDatingSubject)
+	next.advanceNodeIDOffset()
 	return next
 }
 
-// ResetAbandonmentDating makes the records of v0.1.1 undated again. d is a successor that is not published yet.
-func (d *Directory) ResetAbandonmentDating() {
-	if d.getCommandVersion(abandonmentDatingSubject) != 0 {
+// GetLateAbandonmentTime returns the time that DateAbandonments has stored, or zero. Feeds may have passed such an abandonment long before.
+func (d *Directory) GetLateAbandonmentTime() hlc.Timestamp { return d.getValue(abandonmentTimeSubject) }
+
+// EndPositionsOfEarlierReleases ends every feed position if an earlier release has recorded the latest abandonment, because a feed
+// may have passed that on nodes of v0.1.1. d is a successor that is not published yet, and whose version excludes that release.
+func (d *Directory) EndPositionsOfEarlierReleases() {
+	if d.GetHistoryID(d.Version) == d.GetHistoryID(d.getCommandVersion(offsetRecordSubject)) {
+		return
+	}
+	// Without another offset, the records of v0.1.1 become undated again.
+	if !d.advanceNodeIDOffset() && d.getCommandVersion(abandonmentDatingSubject) != 0 {
 		d.putValue(abandonmentDatingSubject, 0)
+	}
+}
+
+// EndEarlierTimestamps completes the unpublished result of RecordAbandonment.
+func (d *Directory) EndEarlierTimestamps() {
+	if d.advanceNodeIDOffset() {
+		d.putCommand(offsetRecordSubject)
 	}
 }
 
@@ -95,6 +112,11 @@ func (d *Directory) ListAbandonedNodes() (nodes []kv.NodeID) {
 		nodes = append(nodes, abandonment.Nodes...)
 	}
 	return nodes
+}
+
+// HasAbandonedNode reports whether node is among ListAbandonedNodes.
+func (d *Directory) HasAbandonedNode(node kv.NodeID) bool {
+	return slices.ContainsFunc(d.Abandonments, func(a Abandonment) bool { return slices.Contains(a.Nodes, node) })
 }
 
 // GetHistoryID returns the HistoryID of the latest abandonment up to version, or zero.

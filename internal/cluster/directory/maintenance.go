@@ -22,7 +22,8 @@ type Maintenance struct {
 	// the cluster again.
 	EndedRestoreID uint64
 	// HistoryStart is when that restore ended. A read below it is rejected, because
-	// it would return only a part of the backup. Its low bits are GetNodeIDOffset.
+	// it would return only a part of the backup. Its low bits are GetNodeIDOffset, also
+	// in a cluster without a restore, whose other bits are zero.
 	HistoryStart hlc.Timestamp
 	// RestoreParts belongs to RestoreID, or to EndedRestoreID if that is zero.
 	RestoreParts RestoreParts
@@ -68,7 +69,7 @@ func (m *Maintenance) code(c *codec.Codec, version uint8) {
 	}
 }
 
-// GetRestoreState returns a value that changes with each start and each end of a restore.
+// GetRestoreState returns a value that changes with each start and each end of a restore, and with the node ID offset.
 func (m *Maintenance) GetRestoreState() uint64 { return m.RestoreID ^ uint64(m.HistoryStart) }
 
 // IsEqual reports whether both have the same holds and restore.

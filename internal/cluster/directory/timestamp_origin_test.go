@@ -63,3 +63,43 @@ func TestClustersBeyondTheNodeBitsRefuseEachOthersTimestamps(t *testing.T) {
 		testcheck.ExpectFailure(t, "An unrelated cluster can accept a feed position that has no cluster ID", violation)
 	}
 }
+
+func TestAbandonmentSharesNoNodeBitsWithThePreviousOffset(t *testing.T) {
+	for nodeCount := 1; nodeCount < minSourceDistance-spareNodeIDCount; nodeCount += 13 {
+		d := &Directory{Nodes: make([]Node, nodeCount)}
+		for range nodeIDOffsetCount/offsetIncrementUnit + 1 {
+			previous := d
+			d = previous.RecordAbandonment(nil, 2)
+			d.EndEarlierTimestamps()
+			previousOffset, offset := previous.Maintenance.GetNodeIDOffset(), d.Maintenance.GetNodeIDOffset()
+			if offset != previous.GetNextNodeIDOffset() || d.GetRestoreStep().Duration != 0 {
+				t.Fatalf("offset=%d restore_step=%v, expected offset=%d and no step", offset, d.GetRestoreStep(), previous.GetNextNodeIDOffset())
+			}
+			for nodeID := range uint32(nodeCount + 2) {
+				earlier, later := hlc.MakeTimestamp(2000, previousOffset+nodeID), hlc.MakeTimestamp(2000, offset+nodeID)
+				if d.CheckTimestampOrigin("after_timestamp", earlier) == nil || d.CheckTimestampOrigin("after_timestamp", later) != nil {
+					t.Fatalf("node_count=%d node_id=%d: offsets %d and %d do not separate the histories", nodeCount, nodeID, previousOffset, offset)
+				}
+			}
+		}
+	}
+}
+
+func TestAbandonmentKeepsTheAgesOfRestoredRows(t *testing.T) {
+	restored := restoreCluster(t, 1, 3, 1)
+	d := restored.RecordAbandonment(nil, 2)
+	d.EndEarlierTimestamps()
+	if actual, expected := d.GetRestoreStep(), restored.GetRestoreStep(); actual.Duration != expected.Duration || actual.End.Sub(expected.End) != 0 {
+		t.Errorf("restore_step=%v, expected %v", actual, expected)
+	}
+}
+
+func TestAbandonmentEndsNoTimestampByItsNodeBitsInAClusterWithManyNodeIDs(t *testing.T) {
+	d := (&Directory{Nodes: make([]Node, minSourceDistance)}).RecordAbandonment(nil, MakeHistoryID(hlc.MakeTimestamp(1000, 1), 0))
+	d.EndEarlierTimestamps()
+	var violation error
+	if lostAt := hlc.MakeTimestamp(2000, 1); d.CheckTimestampOrigin("after_timestamp", lostAt) == nil {
+		violation = fmt.Errorf("after_timestamp=%d of a lost commit is accepted", lostAt)
+	}
+	testcheck.ExpectFailure(t, "A position without distinct node bits can outlast an abandonment", violation)
+}

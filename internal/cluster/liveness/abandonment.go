@@ -75,7 +75,7 @@ func (t *Tracker) AddAbandonment(node kv.NodeID) bool {
 	return true
 }
 
-// GetAbandonmentHorizon returns a timestamp above every commit that an abandonment may have lost, or zero.
+// GetAbandonmentHorizon is directory.Directory.GetAbandonmentTime.
 // Unlike the directory, it includes the abandonments that are not recorded yet, or without a time. It is safe for any goroutine.
 func (t *Tracker) GetAbandonmentHorizon() hlc.Timestamp {
 	return hlc.Timestamp(t.abandonmentHorizon.Load())
@@ -83,9 +83,6 @@ func (t *Tracker) GetAbandonmentHorizon() hlc.Timestamp {
 
 // updateAbandonmentHorizon requires a clock that is set.
 func (t *Tracker) updateAbandonmentHorizon() {
-	if t.config.IgnoresAbandonmentTime {
-		return
-	}
 	horizon := t.directory.GetAbandonmentTime()
 	for _, node := range slices.Concat(t.abandonedNodes, t.directory.ListAbandonedNodes()) {
 		if !t.directory.HasAbandonmentTime(node) {

@@ -38,7 +38,11 @@ func (t *Tracker) getNodeClockBound(node kv.NodeID) ClockBound {
 	if node == t.config.NodeID {
 		return makeClockBound(t.config.Clock.Peek(), t.config.ReadMonotonic())
 	}
-	return ClockBound(t.getOrCreatePeer(node).clockBound.Load())
+	// The issuer of a stamp with another node ID offset is no member.
+	if p := t.peers[node&hlc.MaxNodeID].Load(); p != nil {
+		return ClockBound(p.clockBound.Load())
+	}
+	return 0
 }
 
 // GetLeaseTimeAbove returns a monotonic time from which the clock of any leaseholder among replicas exceeds timestamp.

@@ -68,9 +68,6 @@ type Config struct {
 	// It keeps a busy machine from aborting the transactions of a test that injects no fault. It
 	// is zero elsewhere, because it delays failover (journal/testing/stall-tolerant-test-clusters.md).
 	ToleratedStall time.Duration
-	// IgnoresAbandonmentTime keeps earlier snapshots and feed positions valid. It is only for a simulation whose abandonments
-	// lose no commit, and whose checker needs the whole feed (journal/bugs/backup/snapshot-spans-an-abandonment.md).
-	IgnoresAbandonmentTime bool
 }
 
 type peer struct {

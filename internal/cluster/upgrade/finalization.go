@@ -58,9 +58,8 @@ func RaiseVersion(reports *placement.LoadReport, target clusterversion.Version) 
 	}
 	next := reports.Directory.MakeSuccessor()
 	next.ActiveVersion = max(next.ActiveVersion, target)
-	// A running feed may have passed the first date on leaseholders of an earlier release.
 	if !reports.Directory.ActiveVersion.HasGate(clusterversion.HistoryTimes) {
-		next.ResetAbandonmentDating()
+		next.EndPositionsOfEarlierReleases()
 	}
 	return next, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -41,7 +42,7 @@ func getState(reports *placement.LoadReport) parakvv1.UpgradeState {
 	switch {
 	case hasNode(func(node *wire.VersionReport) bool {
 		return node.Marked > active || getWrittenVersion(node) < uint32(active)
-	}):
+	}), active.HasGate(clusterversion.HistoryTimes) && reports.Directory.HasUndatedAbandonment():
 		return parakvv1.UpgradeState_UPGRADE_STATE_FINALIZING
 	case !hasNode(func(node *wire.VersionReport) bool { return node.Supported.Max > active }):
 		return parakvv1.UpgradeState_UPGRADE_STATE_FINALIZED

@@ -41,6 +41,9 @@ func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 		}
 		return fmt.Sprintf("replicas wait for dead_nodes=%v", deadNodes)
 	})
+	if err == nil && r.scenario.abandonsEveryDeadNode {
+		return nil, r.abandonUnawaitedNodes()
+	}
 	if !errors.Is(err, ErrTimeout) {
 		return nil, err
 	}
@@ -53,6 +56,23 @@ func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 		}
 	}
 	return waits, r.abandonNodesThatTheDirectoryAwaits()
+}
+
+// abandonUnawaitedNodes abandons the dead nodes on every running host, although no replica waits for them.
+func (r *run) abandonUnawaitedNodes() error {
+	c := r.cluster
+	for _, member := range c.GetLatestDirectory().Nodes {
+		if c.FindHost(member.ID) != nil || !member.HasAddress() {
+			continue
+		}
+		r.injector.faultCounts["node_abandoned"]++
+		for _, host := range c.Hosts {
+			if host.GetNode() != nil {
+				host.abandonNode(member.ID)
+			}
+		}
+	}
+	return r.abandonNodesThatTheDirectoryAwaits()
 }
 
 // abandonNodesThatTheDirectoryAwaits follows an abandonment. If that has resumed the system
@@ -84,9 +104,7 @@ func (c *Cluster) precedesAbandonment(failure *parakvv1.Error) bool {
 }
 
 func (h *Host) abandonNode(id kv.NodeID) {
-	if !h.cluster.config.IgnoresAbandonmentTime {
-		h.cluster.abandonmentKnownAt = h.GetNode().ReadClusterTime().Add(abandonmentSpreadTime)
-	}
+	h.cluster.abandonmentKnownAt = h.GetNode().ReadClusterTime().Add(abandonmentSpreadTime)
 	h.GetNode().AbandonNode(id, func(err error) { h.cluster.tracer.writeLine("%v abandoned node=%d error=%v", h, id, err) })
 }
 

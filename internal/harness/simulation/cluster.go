@@ -28,8 +28,6 @@ type Config struct {
 	InitialVersion clusterversion.Version
 	// MaxVerificationPause is as in node.Config.
 	MaxVerificationPause time.Duration
-	// IgnoresAbandonmentTime is as in node.Config.
-	IgnoresAbandonmentTime bool
 	// NodeCount nodes are assigned to the three zones in turn.
 	NodeCount int
 	SplitKeys []string
@@ -76,6 +74,8 @@ type Cluster struct {
 	highestClusterTime hlc.Timestamp
 	// abandonmentKnownAt is zero until the operator has abandoned a node.
 	abandonmentKnownAt hlc.Timestamp
+	// appliedDeletions has the deletions with a cause that any replica has applied, by commit timestamp.
+	appliedDeletions map[hlc.Timestamp][]appliedDeletion
 	// storeIDs has the nodes that have started.
 	storeIDs map[kv.NodeID]uint64
 }

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
 	"github.com/lemonfield-pay/parakv/internal/node"
@@ -49,12 +52,26 @@ func (h *Host) StartSpanDeletion(selection expiry.Selection, done func(expiry.Pr
 	p.execute(func() { p.node.StartSpanDeletion(selection, done) })
 }
 
+// appliedDeletion is one key of a batch of an expiry rule or a span deletion.
+type appliedDeletion struct {
+	key   string
+	cause parakvv1.DeletionCause
+}
+
+func (c *Cluster) recordDeletion(key []byte, timestamp hlc.Timestamp, cause kv.DeletionCause) {
+	if c.appliedDeletions == nil {
+		c.appliedDeletions = map[hlc.Timestamp][]appliedDeletion{}
+	}
+	if deletion := (appliedDeletion{string(key), parakvv1.DeletionCause(cause)}); !slices.Contains(c.appliedDeletions[timestamp], deletion) {
+		c.appliedDeletions[timestamp] = append(c.appliedDeletions[timestamp], deletion)
+	}
+}
+
 // deletionOperator sets and removes expiry rules, and deletes spans, while clients run. No client is told
-// of the resulting transactions, so the history takes them from the feed. The reads then check that feed.
+// of the resulting transactions, so the history takes them from the replicas' stores. They are checked against the reads and the feeds.
 type deletionOperator struct {
 	*run
 	random   random
-	feed     *history.Feed
 	permits  []*history.DeletionPermit
 	promises []history.DeletionPromise
 	samples  []clockSample
@@ -68,18 +85,13 @@ type clockSample struct {
 	clusterTime, feedPosition history.Timestamp
 }
 
-// sampleDeletions reports whether the scenario has a deletionOperator. r must be a new streamDeletions.
-func (s *scenario) sampleDeletions(r random) bool {
-	return s.feedMode == feedRetained && !s.skewsAllClocks && !r.sampleChance(0.3)
-}
-
-// startDeletionOperator follows startFeedConsumers, and needs a feed of all keys without gaps.
+// startDeletionOperator follows startFeedConsumers, and needs a feed of all keys that is always on.
 func (r *run) startDeletionOperator() {
 	random := newRandom(r.scenario.config.Seed, streamDeletions)
-	if !r.scenario.sampleDeletions(random) {
+	if r.scenario.feedMode != feedRetained || r.scenario.skewsAllClocks || random.sampleChance(0.3) {
 		return
 	}
-	r.deletions = &deletionOperator{run: r, random: random, feed: r.feedConsumers[0].feed}
+	r.deletions = &deletionOperator{run: r, random: random}
 	for _, host := range r.cluster.Hosts {
 		host.BackgroundResultDelay = random.sampleDuration(100*time.Microsecond, 20*time.Millisecond)
 	}
@@ -88,8 +100,13 @@ func (r *run) startDeletionOperator() {
 }
 
 func (o *deletionOperator) sampleClocks(t *task) {
-	for !o.feedConsumers[0].isFinished {
-		o.samples = append(o.samples, clockSample{o.cluster.now, history.Timestamp(o.readClusterTime()), o.feed.Through})
+	var position history.Timestamp
+	for consumer := o.feedConsumers[0]; !consumer.isFinished; {
+		// The start of a feed, as after an abandonment, is no resolved timestamp.
+		if consumer.feed.Through > consumer.feed.After {
+			position = max(position, consumer.feed.Through)
+		}
+		o.samples = append(o.samples, clockSample{o.cluster.now, history.Timestamp(o.readClusterTime()), position})
 		t.sleep(clockSampleInterval)
 	}
 }
@@ -174,20 +191,18 @@ func (o *deletionOperator) finishDeletions() error {
 	return nil
 }
 
-// addDeletions adds the batches in the feed, and what they must satisfy, to recorded. o may be nil.
+// addDeletions adds the applied batches, and what they must satisfy, to recorded. o may be nil.
 func (o *deletionOperator) addDeletions(recorded *history.History) {
 	if o == nil {
 		return
 	}
 	recorded.DeletionPermits, recorded.DeletionPromises = o.permits, o.promises
-	for _, batch := range o.feed.Transactions {
-		cause, timestamp := batch.Changes[0].DeletionCause, batch.CommitTimestamp
-		if cause == 0 {
-			continue
-		}
+	for _, commitTimestamp := range slices.Sorted(maps.Keys(o.cluster.appliedDeletions)) {
+		batch := o.cluster.appliedDeletions[commitTimestamp]
+		cause, timestamp := batch[0].cause, history.Timestamp(commitTimestamp)
 		t := &history.Transaction{Result: history.ResultCommitted, CommitTimestamp: timestamp, DeletionCause: cause, Completed: o.cluster.now}
-		for _, change := range batch.Changes {
-			t.Operations = append(t.Operations, history.Operation{Type: history.OperationDelete, Key: change.Key})
+		for _, deletion := range batch {
+			t.Operations = append(t.Operations, history.Operation{Type: history.OperationDelete, Key: deletion.key})
 		}
 		// The margin covers timestamps that a clock issues within one microsecond.
 		issuedAfter := history.Timestamp(hlc.Timestamp(timestamp).Add(-time.Millisecond))

@@ -106,6 +106,7 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 	p.store, err = mvcc.Open(mvcc.Options{
 		Directory: storeDirectory, FS: p.wrapStoreFS(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes, OutcomePeriod: outcomePeriod,
 		ForcesPreloads: c.config.ForcesPreloads, MergesSynchronously: true, LargeStoreBytes: largeStoreBytes, MaxClusterVersion: p.host.getSupportedVersions().Max,
+		OnDeletionChange: c.recordDeletion,
 	})
 	if err != nil {
 		return err
@@ -123,28 +124,27 @@ func (p *process) openNode(admitted *directory.Directory) (err error) {
 		HostStorage:    hostStorage{p},
 	}
 	p.node, err = node.Open(node.Config{
-		Address:                p.host.address,
-		Environment:            p,
-		Store:                  p.store,
-		Log:                    logOptions,
-		SupportedVersions:      p.host.getSupportedVersions(),
-		IgnoresNodeIDOffset:    p.host.IgnoresNodeIDOffset,
-		ShardCount:             c.config.ShardCount,
-		Seed:                   c.random.Uint64(),
-		Logger:                 c.tracer.newLogger(p.host),
-		Metrics:                c.metrics,
-		CheckpointLogBytes:     c.config.CheckpointLogBytes,
-		RetainedLogBytes:       c.config.RetainedLogBytes,
-		SnapshotChunkBytes:     c.config.SnapshotChunkBytes,
-		PieceKeyCount:          c.config.PieceKeyCount,
-		PieceBytes:             c.config.PieceBytes,
-		AlternatesShardMerge:   c.config.AlternatesShardMerge,
-		BatchInterval:          c.config.BatchInterval,
-		MaxVerificationPause:   c.config.MaxVerificationPause,
-		IgnoresAbandonmentTime: c.config.IgnoresAbandonmentTime,
-		MaxActiveRequests:      c.config.MaxActiveRequests,
-		ReadDiskUsage:          p.host.readDiskUsage,
-		SpanSizes:              spanSizes{p.store},
+		Address:              p.host.address,
+		Environment:          p,
+		Store:                p.store,
+		Log:                  logOptions,
+		SupportedVersions:    p.host.getSupportedVersions(),
+		IgnoresNodeIDOffset:  p.host.IgnoresNodeIDOffset,
+		ShardCount:           c.config.ShardCount,
+		Seed:                 c.random.Uint64(),
+		Logger:               c.tracer.newLogger(p.host),
+		Metrics:              c.metrics,
+		CheckpointLogBytes:   c.config.CheckpointLogBytes,
+		RetainedLogBytes:     c.config.RetainedLogBytes,
+		SnapshotChunkBytes:   c.config.SnapshotChunkBytes,
+		PieceKeyCount:        c.config.PieceKeyCount,
+		PieceBytes:           c.config.PieceBytes,
+		AlternatesShardMerge: c.config.AlternatesShardMerge,
+		BatchInterval:        c.config.BatchInterval,
+		MaxVerificationPause: c.config.MaxVerificationPause,
+		MaxActiveRequests:    c.config.MaxActiveRequests,
+		ReadDiskUsage:        p.host.readDiskUsage,
+		SpanSizes:            spanSizes{p.store},
 		OnDataLoss: func(cause error) {
 			p.isExiting, p.host.exitedAt = true, c.now
 			p.schedule(c.sampleSchedulingDelay(), func() { p.host.handleDataLoss(cause) })

@@ -46,12 +46,14 @@ type run struct {
 // Run executes the scenario of the seed and returns the first broken guarantee
 // as an error. trace may be nil.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	return runScenario(seed, trace, func(r *run) error {
-		if err := r.executePhases(); err != nil {
-			return err
-		}
-		return r.checkHistory()
-	})
+	return runScenario(seed, trace, (*run).executeAndCheck)
+}
+
+func (r *run) executeAndCheck() error {
+	if err := r.executePhases(); err != nil {
+		return err
+	}
+	return r.checkHistory()
 }
 
 // runScenario calls execute with the cluster, the faults and the layout changes of the seed.
@@ -67,7 +69,6 @@ func (s *scenario) runWith(trace io.Writer, execute func(*run) error) (Result, e
 	s.config.Trace = trace
 	s.config.InitialVersion = sampleInitialVersion(seed)
 	s.config.MaxVerificationPause = sampleVerificationPause(seed)
-	s.config.IgnoresAbandonmentTime = s.sampleDeletions(newRandom(seed, streamDeletions))
 	cluster, err := NewCluster(s.config)
 	if err != nil {
 		return Result{}, err

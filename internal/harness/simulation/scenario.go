@@ -13,6 +13,8 @@ type scenario struct {
 	zoneDelay, jitter     time.Duration
 	lossReportProbability float64
 
+	// abandonsEveryDeadNode is set only by tests, because few seeds have a replica that waits for a dead node.
+	abandonsEveryDeadNode bool
 	// rounds holds the data loss of each round of load, faults and healing.
 	rounds                                           []dataLoss
 	roundDuration                                    time.Duration

@@ -64,6 +64,7 @@ func (p *Placer) recordAbandonments(term uint64) bool {
 	proposeRecord := func() {
 		historyID := directory.MakeHistoryID(p.loop.Liveness.GetAbandonmentHorizon(), p.loop.Random.Uint64())
 		next := p.loop.Directory.RecordAbandonment(unrecorded, historyID)
+		next.EndEarlierTimestamps()
 		p.cache.updateDirectory(next, p.loop.Now+repairInterval, func(bool) { p.isRecording, p.nextRepairAt = false, p.loop.Now })
 	}
 	if !slices.ContainsFunc(unrecorded, func(id kv.NodeID) bool { return slices.Contains(p.inheritedAbandonments, id) }) {

@@ -91,7 +91,7 @@ func (s *SpanDeletion) reportIfEnded() (hasEnded bool) {
 	maintenance := &s.pass.deleter.loop.Directory.Maintenance
 	if maintenance.RestoreID != 0 || maintenance.GetRestoreState() != s.pass.request.RestoreState {
 		s.pass.cancelPass()
-		s.progress.Failure = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the cluster is or was closed for a restore")
+		s.progress.Failure = parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the cluster is or was closed for a restore, or an operator has abandoned a node")
 	}
 	if len(s.pass.cursors) > 0 {
 		return false

@@ -140,6 +140,8 @@ func (b *Backend) runChangeFeed(ctx context.Context, options changefeed.Options,
 	origin, merger := time.Now(), changefeed.NewMerger(options, 0)
 	queue := &changeReadQueue{wakeup: make(chan struct{}, 1)}
 	for !merger.IsFinished() {
+		// The directory is read second, so it has every abandonment that the groups knew when they responded.
+		results := queue.takeResults()
 		// The node may learn only now of a command that preceded the one which turned the feed on.
 		routes := b.node.GetDirectory()
 		if routes.Settings.ChangeRetention == 0 {
@@ -149,7 +151,7 @@ func (b *Backend) runChangeFeed(ctx context.Context, options changefeed.Options,
 			routes = b.node.GetDirectory()
 		}
 		now := time.Since(origin)
-		for _, result := range queue.takeResults() {
+		for _, result := range results {
 			merger.HandleResult(result.read, result.response, now)
 		}
 		for _, read := range merger.StartReads(routes, now) {

@@ -19,6 +19,9 @@ func (s *Session) PutChange(key []byte, version kv.Version) {
 
 // PutDeletionChange is PutChange for a deletion with a cause.
 func (s *Session) PutDeletionChange(key []byte, timestamp hlc.Timestamp, cause kv.DeletionCause) {
+	if observe := s.store.options.OnDeletionChange; observe != nil {
+		observe(key, timestamp, cause)
+	}
 	s.keyBuffer = rowcodec.AppendChangeKey(s.keyBuffer[:0], key, timestamp)
 	s.valueBuffer = rowcodec.AppendDeletionCause(s.valueBuffer[:0], cause)
 	s.batch.PutRow(s.keyBuffer, s.valueBuffer)

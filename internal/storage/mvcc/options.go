@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/tablefs"
 )
@@ -64,6 +66,9 @@ type Options struct {
 	// MergesSynchronously runs all merges and filter builds within Flush and PublishSpans. It is
 	// for the simulation, which must not depend on goroutines, and would stall a server's flushes.
 	MergesSynchronously bool
+	// OnDeletionChange may be nil. It receives the arguments of each Session.PutDeletionChange, and must not retain key. It is for
+	// the simulation, whose checker needs the deletions that an abandonment removes from the feed, and gains a server nothing.
+	OnDeletionChange func(key []byte, timestamp hlc.Timestamp, cause kv.DeletionCause)
 	// KeepsObsoleteTables removes no table until RemoveObsoleteTables. Pebble ignores a
 	// manifest from its first damaged record on, so live tables can appear obsolete.
 	KeepsObsoleteTables bool

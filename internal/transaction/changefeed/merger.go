@@ -121,6 +121,10 @@ func (m *Merger) selectCursor(share budgetShare, now time.Duration) (selected *c
 // updateRoutes keeps invariants F2 and F4.
 func (m *Merger) updateRoutes(routes *directory.Directory) {
 	m.failure = cmp.Or(m.failure, checkDirectory(routes, m.position, m.options.AllowsClosedCluster), routes.CheckTimestampOrigin("after_timestamp", m.options.After))
+	// A feed that started at a time has no node bits in its request, but has them in its position.
+	if m.routes != nil && m.routes.Maintenance.GetNodeIDOffset() != routes.Maintenance.GetNodeIDOffset() {
+		m.failure = cmp.Or(m.failure, routes.CheckTimestampOrigin("after_timestamp", m.resumeAfter))
+	}
 	byGroup := make([]*cursor, len(routes.Groups))
 	for _, span := range m.options.Spans.ListSpans() {
 		for group := range routes.IterateSpanGroups(span) {

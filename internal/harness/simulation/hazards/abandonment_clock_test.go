@@ -1,43 +1,138 @@
 package hazards
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
-func TestAbandonmentEndsTheSnapshotOfALostCommitFromClocksThatWereAhead(t *testing.T) {
-	const offset = 20 * time.Second
-	s := startScript(t)
-	absent, faulty, lagging := s.getInitialMembers(bob)
+const lostClockLead = 20 * time.Second
+
+// startWaitingGroupWithClockLead leaves alice's group waiting for the only node with the commit at lostAt, which leads every other clock.
+// The system group waits too.
+func startWaitingGroupWithClockLead(s *script) (g *waitingGroup, lostAt hlc.Timestamp) {
+	absent, faulty, lagging := s.getInitialMembers(alice)
 	others := slices.DeleteFunc(slices.Clone(s.cluster.Hosts), func(host *simulation.Host) bool {
 		return host == absent || host == faulty || host == lagging
 	})
-	var lostAt hlc.Timestamp
-	g := startWaitingGroupIn(s, bob, func(s *script, _ *simulation.Host) func() {
+	g = startWaitingGroupIn(s, alice, func(s *script, _ *simulation.Host) func() {
 		crashHosts(others...)
-		absent.WallClockOffset, faulty.WallClockOffset = offset, offset
+		absent.WallClockOffset, faulty.WallClockOffset = lostClockLead, lostClockLead
 		s.runFor(3 * time.Second)
-		lostAt = s.submitBatch(absent, makeAdd(bob, 10)).requireCommit()
+		lostAt = s.submitBatch(absent, makeAdd(alice, 10)).requireCommit()
 		crashHosts(absent, faulty)
 		absent.WallClockOffset, faulty.WallClockOffset = 0, 0
 		s.restartHosts(others...)
 		return absent.Restart
 	})
+	requireEqual(s, "leads_cluster_time", lostAt > s.readClusterTime().Add(lostClockLead/4), true)
+	return g, lostAt
+}
+
+// holdAbandonmentRecord holds the reports that the resumed system group awaits.
+func (s *script) holdAbandonmentRecord() *capture {
+	return s.holdMessages(messages{class: matchKinds(wire.KindNodeReport)})
+}
+
+func (s *script) openSnapshotOn(host *simulation.Host) hlc.Timestamp {
+	s.Helper()
+	response := s.submitRequest(host, &parakvv1.Request{Body: &parakvv1.Request_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotRequest{}}}).awaitResponse()
+	requireEqual(s, "error", response.GetError(), nil)
+	return hlc.Timestamp(response.GetOpenSnapshot().GetReadTimestamp())
+}
+
+func TestAbandonmentEndsTheSnapshotOfALostCommitFromClocksThatWereAhead(t *testing.T) {
+	g, lostAt := startWaitingGroupWithClockLead(startScript(t))
 	g.abandonAbsentNode()
-	g.commitBatch(makeAdd(bob, 1))
-	g.runFor(offset)
-	var violation error
-	read := g.submitGetAt(lostAt, bob)
-	if response := read.awaitResponse(); response.GetError() == nil {
-		violation = fmt.Errorf("a read at timestamp=%d of a lost commit returned rows=%s", lostAt, formatRows(response.GetGet().Rows))
-	} else {
-		read.requireError(reasonHistoryExpired)
+	g.commitBatch(makeAdd(alice, 1))
+	g.runFor(lostClockLead)
+	g.submitGetAt(lostAt, alice).requireError(reasonHistoryExpired)
+	g.submitGetAt(g.openSnapshotOn(g.observer), alice).requireRows("alice=101")
+}
+
+func TestAbandonmentEndsTheFeedPositionOfALostCommitFromClocksThatWereAhead(t *testing.T) {
+	g, lostAt := startWaitingGroupWithClockLead(startFeedScript(t, simulation.Config{}))
+	g.abandonAbsentNode()
+	g.runFor(separationPeriod)
+	position := g.commitBatch(makeAdd(alice, 1))
+	g.runFor(lostClockLead)
+	g.openFeed(lostAt).requireGap()
+
+	for _, host := range g.cluster.Hosts {
+		if host != g.absent {
+			crashHosts(host)
+			g.restartHosts(host)
+			g.runFor(separationPeriod)
+		}
 	}
-	testcheck.ExpectFailure(t, "An abandonment ends no timestamp that leads the remaining clocks", violation)
+	g.openFeed(lostAt).requireGap()
+	g.openFeed(position).requireTransactions(g.commitBatch(makeAdd(alice, 1)), "alice=102")
+}
+
+func TestUnrecordedAbandonmentEndsOnlyTheEarlierSnapshots(t *testing.T) {
+	g, lostAt := startWaitingGroupWithClockLead(startFeedScript(t, simulation.Config{}))
+	reports := g.holdAbandonmentRecord()
+	g.abandonAbsentNode()
+	g.commitBatch(makeAdd(alice, 1))
+	g.runFor(lostClockLead)
+	requireEqual(g.script, "abandonment_count", len(g.observer.GetNode().GetDirectory().Abandonments), 0)
+	g.submitGetAt(lostAt, alice).requireError(reasonHistoryExpired)
+	snapshot := g.openSnapshotOn(g.observer)
+	g.submitGetAt(snapshot, alice).requireRows("alice=101")
+	early := g.openFeed(snapshot)
+	g.waitUntil("the feed has ended", early.HasEnded)
+	requireEqual(g.script, "reason", early.Failure.GetReason(), reasonUnavailable)
+
+	reports.releaseMessages()
+	g.waitUntil("the directory has the abandonment", func() bool { return len(g.observer.GetNode().GetDirectory().Abandonments) > 0 })
+	g.submitGetAt(snapshot, alice).requireRows("alice=101")
+	g.openFeed(snapshot).requireTransactions(g.commitBatch(makeAdd(alice, 1)), "alice=102")
+}
+
+// omitAbandonmentsFromHeartbeats keeps receiver unaware of them, as the time between two heartbeats does.
+func (s *script) omitAbandonmentsFromHeartbeats(receiver *simulation.Host) {
+	intercept := s.cluster.Network.Interceptor
+	s.heals = append(s.heals, func() { s.cluster.Network.Interceptor = intercept })
+	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		if frame.To == receiver.GetID() {
+			header, envelopes := frame.Decode()
+			frame.Data = codec.Append(nil, &header)
+			for _, envelope := range envelopes {
+				switch body := envelope.Body.(type) {
+				case *wire.Heartbeat:
+					body.AbandonedNodes = nil
+				case *wire.HeartbeatReply:
+					body.AbandonedNodes = nil
+				}
+				frame.Data = codec.Append(frame.Data, &envelope)
+			}
+		}
+		return intercept(frame)
+	}
+}
+
+// The observer gets no directory. If it misses the abandonment too, the system group waits for it and records nothing.
+func TestNodeThatMissedAnAbandonmentServesNoTimestampOfALostCommit(t *testing.T) {
+	for name, isRecorded := range map[string]bool{"recorded": true, "unrecorded": false} {
+		t.Run(name, func(t *testing.T) {
+			g, lostAt := startWaitingGroupWithClockLead(startFeedScript(t, simulation.Config{}))
+			g.holdMessages(messages{class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult), to: g.observer})
+			if !isRecorded {
+				g.omitAbandonmentsFromHeartbeats(g.observer)
+			}
+			g.abandonAbsentNode()
+			g.runFor(lostClockLead)
+			requireEqual(g.script, "is_recorded", len(g.lagging.GetNode().GetDirectory().Abandonments) > 0, isRecorded)
+			last := g.submitBatch(g.lagging, makeAdd(alice, 1)).requireCommit()
+			consumer := g.openFeed(lostAt)
+			g.submitGetAt(lostAt, alice).requireError(reasonUnavailable)
+			requireEqual(g.script, "has_passed_the_commit", consumer.getPosition() >= last, false)
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/history"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
@@ -80,18 +81,36 @@ func TestAbandonmentEndsTheEarlierPositionsOfTheFeed(t *testing.T) {
 	g.waitUntil("the abandoned node is rejected", g.absent.IsRejected)
 }
 
+// The timestamp of a read may lead the clocks of the group, so its node bits end it. A converted time has none, and ends by those clocks.
 func TestAbandonmentEndsTheEarlierSnapshots(t *testing.T) {
 	g := startWaitingGroup(t, bob, absences["crashed"])
-	before := g.readClusterTime()
+	before := hlc.Timestamp(g.submitGet(alice).awaitResponse().GetGet().GetReadTimestamp())
+	earlierTime := min(g.lagging.GetNode().ReadClusterTime(), g.faulty.GetNode().ReadClusterTime()).Add(-time.Microsecond)
+	requireEqual(g.script, "has_node_bits", before != 0 && before.NodeID() != hlc.MaxNodeID, true)
 	offers := g.holdMessages(messages{class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult)})
 	g.abandonAbsentNode()
 	after := g.commitBatch(makeAdd(bob, 1))
 	g.submitGetAt(before, bob).requireError(reasonHistoryExpired)
+	g.submitGetAt(earlierTime, bob).requireError(reasonHistoryExpired)
 
 	offers.releaseMessages()
 	g.runFor(quietPeriod)
 	g.submitGetAt(before, bob).requireError(reasonHistoryExpired)
+	g.submitGetAt(earlierTime, bob).requireError(reasonHistoryExpired)
 	g.submitGetAt(after, bob).requireRows("bob=101")
+	g.endAbsence()
+	g.waitUntil("the abandoned node is rejected", g.absent.IsRejected)
+}
+
+func TestAbandonmentKeepsTheTimestampOfARecentDeletion(t *testing.T) {
+	s := startScript(t)
+	s.commitBatch(makePut(bobSavings, "1"))
+	deletedAt := s.commitBatch(makeDelete(bobSavings))
+	g := startWaitingGroupIn(s, bob, absences["crashed"])
+	g.abandonAbsentNode()
+	g.awaitReplacement(bob, g.absent.GetID())
+	g.runFor(detectionPeriod)
+	requireEqual(s, "commit_timestamp", hlc.Timestamp(g.submitGet(bobSavings).awaitResponse().GetGet().GetRows()[0].GetCommitTimestamp()), deletedAt)
 	g.endAbsence()
 	g.waitUntil("the abandoned node is rejected", g.absent.IsRejected)
 }

@@ -9,21 +9,29 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
+// oddHistoryID is that of an abandonment without a time, as v0.1.1 records it.
+const oddHistoryID = 7
+
+// recordAbandonmentAsEarlierRelease leaves the node ID offset as it is.
+func (s *script) recordAbandonmentAsEarlierRelease(nodes []kv.NodeID, historyID uint64) {
+	s.Helper()
+	s.requireSuccess(s.awaitCallback(func(done func(error)) {
+		s.observer.GetNode().EditDirectory(func(d *directory.Directory) (*directory.Directory, error) {
+			return d.RecordAbandonment(nodes, historyID), nil
+		}, func(current, _ *directory.Directory) bool { return len(current.Abandonments) > 0 }, done)
+	}))
+}
+
 func TestAbandonmentThatAnEarlierReleaseRecordedEndsTheEarlierPositions(t *testing.T) {
-	const oddHistoryID = 7
 	s := startFeedScript(t, simulation.Config{})
 	abandoned, survivor, _ := s.getInitialMembers(bob)
 	abandonedID := abandoned.GetID()
 	crashHosts(abandoned)
-	s.commitBatch(makeAdd(bob, 1))
+	earlierCommit := s.commitBatch(makeAdd(bob, 1))
 	s.runFor(quietPeriod)
 	before := s.readClusterTime()
 	running := s.openFeed(before)
-	s.requireSuccess(s.awaitCallback(func(done func(error)) {
-		s.observer.GetNode().EditDirectory(func(d *directory.Directory) (*directory.Directory, error) {
-			return d.RecordAbandonment([]kv.NodeID{abandonedID}, oddHistoryID), nil
-		}, func(current, _ *directory.Directory) bool { return len(current.Abandonments) > 0 }, done)
-	}))
+	s.recordAbandonmentAsEarlierRelease([]kv.NodeID{abandonedID}, oddHistoryID)
 	running.requireGap()
 	s.runFor(quietPeriod)
 	after := s.readClusterTime()
@@ -41,21 +49,16 @@ func TestAbandonmentThatAnEarlierReleaseRecordedEndsTheEarlierPositions(t *testi
 	s.submitGetAt(before, bob).requireError(reasonHistoryExpired)
 	s.openFeed(after).requireTransactions(committed, "bob=102")
 
-	// v0.1.1 checks only these horizons after a rollback.
+	// v0.1.1 checks only the store's horizon and the node bits after a rollback.
 	s.waitUntil("the store refuses the earlier positions", func() bool { return survivor.GetHorizons().Change > before })
-	s.waitUntil("the store refuses the earlier snapshots", func() bool { return survivor.GetHorizons().History > before })
+	requireEqual(s, "has_issuer_of_earlier_commit", survivor.GetNode().GetDirectory().HasIssuerOf(earlierCommit), false)
 }
 
 // No node can tell this feed from one that passed the first date on leaseholders of v0.1.1.
 func TestFinalizationEndsTheRunningFeedsAfterAnAbandonmentThatAnEarlierReleaseRecorded(t *testing.T) {
-	const oddHistoryID = 7
 	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
 	s.installRelease(true, s.cluster.Hosts...)
-	s.requireSuccess(s.awaitCallback(func(done func(error)) {
-		s.observer.GetNode().EditDirectory(func(d *directory.Directory) (*directory.Directory, error) {
-			return d.RecordAbandonment(nil, oddHistoryID), nil
-		}, func(current, _ *directory.Directory) bool { return len(current.Abandonments) > 0 }, done)
-	}))
+	s.recordAbandonmentAsEarlierRelease(nil, oddHistoryID)
 	s.runFor(detectionPeriod)
 	start := s.readClusterTime()
 	running := s.openFeed(start)
@@ -69,4 +72,51 @@ func TestFinalizationEndsTheRunningFeedsAfterAnAbandonmentThatAnEarlierReleaseRe
 	s.finalizeUpgrade()
 	s.runFor(detectionPeriod)
 	later.requireTransactions(s.commitBatch(makeAdd(bob, 1)), "bob=101")
+}
+
+func TestFinalizationEndsTheRunningFeedsAfterAnAbandonmentThatMayHaveBeenBesideV011(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	s.installRelease(true, s.cluster.Hosts...)
+	s.recordAbandonmentAsEarlierRelease(nil, directory.MakeHistoryID(s.readClusterTime(), 0))
+	s.runFor(detectionPeriod)
+	position := s.commitBatch(makeAdd(bob, 1))
+	running := s.openFeed(position)
+	running.awaitPosition(position + 1)
+
+	s.finalizeUpgrade()
+	running.requireGap()
+	s.openFeed(position).requireGap()
+}
+
+func TestFinalizationEndsNoFeedAfterAnAbandonmentOfThisRelease(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	s.installRelease(true, s.cluster.Hosts...)
+	abandoned, _, _ := s.getInitialMembers(bob)
+	crashHosts(abandoned)
+	s.abandonNode(s.observer, abandoned)
+	s.runFor(detectionPeriod)
+	s.requireSuccess(s.awaitCallback(func(done func(error)) {
+		s.observer.GetNode().SetNodeState(abandoned.GetID(), directory.NodeDecommissioning, done)
+	}))
+	s.waitUntil("the node is retired", func() bool { return s.observer.GetNode().GetDirectory().FindNode(abandoned.GetID()).Retired })
+	running := s.openFeed(s.commitBatch(makeAdd(bob, 1)))
+
+	s.finalizeUpgrade()
+	s.runFor(detectionPeriod)
+	running.requireTransactions(s.commitBatch(makeAdd(bob, 1)), "bob=102")
+	abandoned.Restart()
+	s.waitUntil("the abandoned node is rejected", abandoned.IsRejected)
+}
+
+func TestSnapshotDirectlyAfterTheFinalizationStaysValid(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	s.installRelease(true, s.cluster.Hosts...)
+	s.recordAbandonmentAsEarlierRelease(nil, oddHistoryID)
+	s.runFor(detectionPeriod)
+
+	s.finalizeUpgrade()
+	snapshot := s.openSnapshotOn(s.observer)
+	s.runFor(detectionPeriod)
+	s.submitGetAt(snapshot, bob).requireRows("bob=100")
+	s.openFeed(snapshot).requireTransactions(s.commitBatch(makeAdd(bob, 1)), "bob=101")
 }

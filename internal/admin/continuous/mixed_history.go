@@ -1,0 +1,85 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
+)
+
+// A feed of v0.1.1 passes an abandonment, so segments can have lost commits, followed by commits that never saw those.
+// The segments do not show where. Only the source cluster knows of the abandonment, so the backup command marks the location.
+const (
+	mixedHistoryName     = "mixed-history.json"
+	maxMixedHistoryBytes = 4 << 10
+)
+
+var errMixedHistory = errors.New("the backup may combine commits that an abandonment lost with later ones")
+
+// mixedHistoryMark says that the segments may pass an abandonment, which was at or before AbandonedAt.
+type mixedHistoryMark struct {
+	AbandonedAt client.Timestamp `json:"abandoned_at,string"`
+}
+
+// findPassedAbandonment returns the time of an abandonment of the cluster with state that the segments may pass, or zero.
+func (m *manifest) findPassedAbandonment(state *parakvv1.GetRestoreResponse) client.Timestamp {
+	abandonedAt := client.Timestamp(state.GetAbandonmentTimestamp())
+	if abandonedAt > m.RecoveryPoint {
+		// The backup has ended before that time, which protects it only if the time is exact.
+		abandonedAt = client.Timestamp(state.GetLateAbandonmentTimestamp())
+	}
+	if abandonedAt <= m.Snapshots[0].Timestamp {
+		return 0
+	}
+	return abandonedAt
+}
+
+// markMixedHistory follows the end of the feed.
+func (a *archiver) markMixedHistory(ctx context.Context) error {
+	state, err := a.cluster.GetStateWithAbandonments(ctx)
+	if err != nil {
+		return fmt.Errorf("check whether the backup has passed an abandonment, which the next start repeats: %w", err)
+	}
+	mark := mixedHistoryMark{AbandonedAt: a.writer.getManifest().findPassedAbandonment(state)}
+	if mark.AbandonedAt == 0 {
+		return nil
+	}
+	// The segments have ended, so an existing mark already covers them.
+	if existing, err := readMixedHistoryMark(ctx, a.store); err != nil || existing.AbandonedAt != 0 {
+		return err
+	}
+	text, err := objectstore.EncodeDocument(mark, maxMixedHistoryBytes)
+	if err == nil {
+		_, err = a.store.PutObject(ctx, mixedHistoryName, text, objectstore.Absent)
+	}
+	return err
+}
+
+// readMixedHistoryMark returns the zero value if the location has no mark.
+func readMixedHistoryMark(ctx context.Context, store objectstore.Store) (mark mixedHistoryMark, err error) {
+	text, _, err := store.ReadObject(ctx, mixedHistoryName, maxMixedHistoryBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return mark, nil
+	} else if err != nil {
+		return mark, err
+	}
+	if err := objectstore.DecodeDocument(text, &mark); err != nil {
+		return mixedHistoryMark{}, fmt.Errorf("%w, because it has the damaged file=%s: %w", errMixedHistory, mixedHistoryName, err)
+	}
+	return mark, nil
+}
+
+// checkUnmixedHistory fails if a replay from the snapshot at start through limit may pass an abandonment. A start of zero is unknown.
+func (s *Source) checkUnmixedHistory(ctx context.Context, start, limit client.Timestamp) error {
+	mark, err := readMixedHistoryMark(ctx, s.store)
+	if err != nil || start >= mark.AbandonedAt {
+		return err
+	}
+	return fmt.Errorf("%w, if that happened between its snapshot and timestamp=%d. It was no later than abandoned_at=%s, and the source's nodes logged "+
+		"`an operator has abandoned a node` then; run `parakv restore --until TIME` with an earlier time, or with any time if the abandonment precedes the backup",
+		errMixedHistory, limit, FormatTimestamp(mark.AbandonedAt))
+}

@@ -1,0 +1,30 @@
+package simulation
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestAbandonmentSeedsKeepEveryGuarantee(t *testing.T) {
+	const stride = 4
+	trace := openTrace(t)
+	var seedWithDeletionsCount atomic.Int64
+	runSeeds(stride, func(seed uint64) {
+		s := generateScenario(seed)
+		s.abandonsEveryDeadNode = true
+		s.rounds, s.roundDuration = []dataLoss{dataLossDeath, dataLossNone}, min(s.roundDuration, 3*time.Second)
+		s.config.Settings.RepairDelay = 3 * time.Second
+		result, err := s.runWith(trace, (*run).executeAndCheck)
+		if err != nil {
+			t.Errorf("seed=%d: %v", seed, err)
+		}
+		if result.Counts["fault.node_abandoned"] > 0 && result.Counts["fault.span_deletion"] > 0 {
+			seedWithDeletionsCount.Add(1)
+		}
+	})
+	t.Logf("seed_count=%d had an abandonment and deletions", seedWithDeletionsCount.Load())
+	if *singleSeed == 0 && *firstSeed == 1 && *seedCount >= defaultSeedCount && seedWithDeletionsCount.Load() == 0 {
+		t.Error("no seed had an abandonment and deletions")
+	}
+}
