@@ -90,7 +90,7 @@ func (p *pass) replaceDisputes(compared voterSet, end []byte, plan *repairPlan, 
 		return
 	}
 	update := dispute.Update{
-		Compared: []rowcodec.Bounds{page}, Decided: plan.listDecidedBounds(page), MemberDigest: computeMemberDigest(compared.ids),
+		Compared: []rowcodec.Bounds{page}, Decided: plan.listDecidedBounds(page, p.decidedRows), MemberDigest: computeMemberDigest(compared.ids),
 		Ceiling: plan.window.Ceiling, Added: labelDisputes(plan.unresolvedDisputes, compared.ids),
 	}
 	p.callVoters(func(index int) request {
@@ -102,11 +102,18 @@ func (p *pass) replaceDisputes(compared voterSet, end []byte, plan *repairPlan, 
 }
 
 // listDecidedBounds returns the rows in page that p repairs, or that the operator keeps. KeepDeletions
-// decides only through repairs, because it deletes no row that all replicas have.
-func (p *repairPlan) listDecidedBounds(page rowcodec.Bounds) (decided []rowcodec.Bounds) {
+// decides only through repairs, because it deletes no row that all replicas have. decidedRows has those of earlier plans.
+func (p *repairPlan) listDecidedBounds(page rowcodec.Bounds, decidedRows dispute.Set) (decided []rowcodec.Bounds) {
 	for _, keys := range rowcodec.MakeVersionBounds(p.resolution.Spans.ListSpans()) {
-		if p.resolution.Choice == KeepRows && keys.Overlaps(page) {
-			decided = append(decided, keys.Intersect(page))
+		keys = keys.Intersect(page)
+		switch {
+		case keys.IsEmpty():
+		case p.resolution.Choice == KeepRows:
+			decided = append(decided, keys)
+		default:
+			for _, repaired := range decidedRows.SelectOverlapping(keys).ListDisputes() {
+				decided = append(decided, repaired.Keys.Intersect(keys))
+			}
 		}
 	}
 	for _, repaired := range slices.Concat(p.repairDisputes...) {

@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc/rowcodec"
+	"github.com/lemonfield-pay/parakv/internal/transaction/dispute"
 )
 
 const (
@@ -61,6 +62,8 @@ type pass struct {
 	result       RowResult
 	// lacksDisputes is set if a difference was found before the cluster recorded disputes.
 	lacksDisputes bool
+	// decidedRows are those that the pass has repaired with a Choice. A retry or a repetition finds the replicas equal there.
+	decidedRows dispute.Set
 	// remainingDisputeCount is that of the decided keys before the latest repetition, or zero.
 	remainingDisputeCount int
 	// progressAt is when the cursor last moved, and retryCount counts the failed attempts since.
@@ -176,7 +179,7 @@ func (p *pass) observeResponses() string {
 		latest = p.verifier.listReplicas(p.group)
 	}
 	if next := p.selectVoters(latest); len(next.ids) > 0 && !slices.Equal(next.ids, p.voters.ids) {
-		p.voters = next
+		p.voters, p.decidedRows = next, dispute.Set{}
 		p.resetCursor()
 		return "the voters have changed"
 	}
@@ -280,6 +283,9 @@ func (p *pass) sendRepairs(compared voterSet, plan *repairPlan, done func()) {
 	if !bytes.Equal(p.countedCursor, p.cursor) {
 		p.countedCursor = p.cursor
 		p.result.RepairedRowCount += uint64(plan.countAdditions())
+	}
+	if p.resolution.Choice != KeepNeither {
+		p.decidedRows, _ = p.decidedRows.ApplyUpdate(dispute.Update{Added: slices.Concat(plan.repairDisputes...)})
 	}
 	p.callVoters(func(index int) request {
 		if len(plan.additions[index]) == 0 {

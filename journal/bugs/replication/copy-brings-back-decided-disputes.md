@@ -23,3 +23,6 @@ So a pass that has decided rows also lists the disputes of its keys at its end, 
 keys and a waiting copy, no key was refused after the decision in two runs.
 
 **Cost and limits.** A decision that leaves a dispute in its keys takes a second pass. A new dispute that is delayed until after the last listing still needs another verification.
+
+Without the third voter, a returned dispute names other replicas than the pass, and only a repair ends it. The repetition had nothing left to repair, so the key stayed refused.
+A pass now remembers the rows that it has decided. `TestOperatorDecidesBetweenTwoUncheckedCopiesWithoutTheThirdVoter` failed without that for `-seed` 5, 14 and 21.
