@@ -55,7 +55,8 @@ type PrepareResult struct {
 	// IsFenced means that the Prepare was never replicated, and that a replicated
 	// fence keeps it from being replicated. So the transaction cannot commit.
 	IsFenced bool
-	// LockTimestamp is set with PrepareReplicated, and with Version.
+	// LockTimestamp is set with PrepareReplicated, and with Version. With PrepareConditionFailed it may
+	// also be set alone, and a read of Key at it is then fresh. Nodes up to v0.2.0 neither send nor use that.
 	LockTimestamp hlc.Timestamp
 	// Key is the cause of a conflict, a failed condition or a full queue.
 	Key []byte

@@ -106,6 +106,12 @@ func (r *Replica) mayRenewalBeInTransit() bool {
 	})
 }
 
+// isAwaitingRenewal reports whether the lease has lapsed between two promises. A redirected
+// request would return one round trip after a valid lease was reported, and so during the next lapse.
+func (r *Replica) isAwaitingRenewal() bool {
+	return r.leaseholder != nil && !r.isDestroyed && !r.hasQuorumSupport(0) && r.mayRenewalBeInTransit()
+}
+
 // releaseReads removes the oldest reads for as long as isDue holds, and passes them to handle.
 func (q *leaseQueries) releaseReads(isDue func(*unconfirmedRead) bool, handle func(*wire.Envelope)) {
 	count := 0

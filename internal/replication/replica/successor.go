@@ -43,7 +43,7 @@ func compareCoordinatorLoops(left, right coordinatorLoop) int {
 	return cmp.Or(cmp.Compare(left.node, right.node), cmp.Compare(left.loop, right.loop))
 }
 
-// successorQueue has the messages that wait for the end of this replica's election.
+// successorQueue has the messages that wait for the end of this replica's election, or for the renewal of its lease.
 type successorQueue struct {
 	queuedRequests []queuedRequest
 	queuedProgress []wire.Progress
@@ -101,9 +101,12 @@ func (r *Replica) isAboutToServe() bool {
 	return r.successor.id == r.id && r.hasSuccessor() && (r.role == raft.StateCandidate || r.role == raft.StateLeader) && !r.isDestroyed
 }
 
+// mayServeSoon reports whether a request should wait here instead of being redirected.
+func (r *Replica) mayServeSoon() bool { return r.isAboutToServe() || r.isAwaitingRenewal() }
+
 // queueRequest reports whether it has kept a request that the replica cannot serve yet. A probe gets its response from announceLease.
 func (r *Replica) queueRequest(envelope *wire.Envelope) bool {
-	if !r.isAboutToServe() || envelope.Body.GetKind() == wire.KindLocate || len(r.queuedRequests) >= maxQueuedRequestCount {
+	if !r.mayServeSoon() || envelope.Body.GetKind() == wire.KindLocate || len(r.queuedRequests) >= maxQueuedRequestCount {
 		return false
 	}
 	r.context.Metrics.Count(metrics.RequestAwaitedLease)
@@ -114,9 +117,9 @@ func (r *Replica) queueRequest(envelope *wire.Envelope) bool {
 	return true
 }
 
-// releaseQueuedRequests serves or redirects the queued requests, unless the election is still in progress.
+// releaseQueuedRequests serves or redirects the queued requests, unless the election or the renewal is still in progress.
 func (r *Replica) releaseQueuedRequests() {
-	if r.isQueueEmpty() || (r.isAboutToServe() && !r.isServing()) {
+	if r.isQueueEmpty() || (r.mayServeSoon() && !r.isServing()) {
 		return
 	}
 	queued, progress, currentDelivery := r.queuedRequests, r.queuedProgress, r.context.Delivery

@@ -17,7 +17,7 @@ type abortCause struct {
 	failure *parakvv1.Error
 	// conditionKey is set if the operations on it seem to fail. failure is then optional, and applies if they do not.
 	conditionKey []byte
-	// keyRead has a version if the rejection read that key.
+	// keyRead has validThrough if the rejection read that key, and the version unless its value is large.
 	keyRead keyReadResult
 }
 
@@ -88,7 +88,7 @@ func (t *transaction) abortForRejection(result *wire.PrepareResult) {
 	case result.Version != nil:
 		t.abortCause = abortCause{conditionKey: result.Key, keyRead: keyReadResult{versions: []kv.Version{*result.Version}, validThrough: result.LockTimestamp}}
 	default:
-		t.abortCause = abortCause{conditionKey: result.Key}
+		t.abortCause = abortCause{conditionKey: result.Key, keyRead: keyReadResult{validThrough: result.LockTimestamp}}
 	}
 	t.requestAbort(result.IsFenced)
 }

@@ -38,11 +38,25 @@ func (t *transaction) confirmCondition(key []byte, unconfirmed *parakvv1.Error) 
 	c.mayAwaitInsertion = t.keys[t.getOrCreateKeyIndex(key)].write.Requires&kv.RequireAbsent != 0
 	c.buildRequest()
 	position := slices.IndexFunc(c.request.Keys, func(other []byte) bool { return bytes.Equal(other, key) })
-	if known := t.abortCause.keyRead; known.versions != nil && len(t.readSpans) == 0 && position >= 0 {
-		c.completeSnapshot(known, position)
-	} else {
+	switch known := t.abortCause.keyRead; {
+	case known.validThrough == 0 || len(t.readSpans) > 0 || position < 0:
 		c.readSnapshot()
+	case known.versions != nil:
+		c.completeSnapshot(known, position)
+	case len(c.request.Keys) == 1:
+		c.readSnapshot() // That takes one round as well.
+	default:
+		c.repeatRejectedRead(known.validThrough, position)
 	}
+}
+
+// repeatRejectedRead gets the version that the rejection has read at timestamp. A fresh read could
+// return a later one, and the other keys would then have to wait for all locks below that.
+func (c *conditionCheck) repeatRejectedRead(timestamp hlc.Timestamp, position int) {
+	request := wire.Read{Keys: [][]byte{c.rejectedKey}, MaxValueBytes: []uint32{c.request.MaxValueBytes[position]}, Timestamp: timestamp}
+	c.newConfirmingReader(false).readKeys(request, func(result keyReadResult) {
+		c.completeSnapshot(keyReadResult{versions: result.versions, validThrough: timestamp}, position)
+	})
 }
 
 // completeSnapshot adds the other keys to the rejection's read of the key at position, unless one has changed since.

@@ -52,10 +52,11 @@ func (p *participant) makeClosedResult() *wire.PrepareResult {
 }
 
 // makeFailedCondition includes the version that the key has at now, so that the coordinator need not read it.
+// The coordinator reads a large one at now.
 func makeFailedCondition(key []byte, version kv.Version, now hlc.Timestamp) wire.PrepareResult {
-	result := wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: key}
+	result := wire.PrepareResult{Status: wire.PrepareConditionFailed, Key: key, LockTimestamp: now}
 	if len(version.Value) <= maxRejectedValueBytes {
-		result.Version, result.LockTimestamp = &version, now
+		result.Version = &version
 	}
 	return result
 }

@@ -1,6 +1,6 @@
-# Retries arrive while the lease has lapsed
+# Retries arrived while the lease had lapsed
 
-**Found by** a model that wrote none of the code, testing the [fix for a congested zone](../placement/congested-zone-serves-no-fresh-read.md). The bug is open, and 98315f1 has it too.
+**Found by** a model that wrote none of the code, testing the [fix for a congested zone](../placement/congested-zone-serves-no-fresh-read.md). 98315f1 has it too.
 
 **How it showed.** The round trip between three nodes grew to 365 ms. Of 36 gets and 36 puts with a timeout of 10 s, 7 to 24 of each failed, without
 an election. One put returned after 72 s. Nothing failed at 355 ms.
@@ -20,14 +20,13 @@ In virtual time, with one get and one put for each of four leaseholders in other
 
 A leaseholder in the coordinator's zone served within 0.4 s at each of these round trips.
 
-**Tried.** `HandleFreshRead` also queued a read if `mayRenewalBeInTransit` held. The test's gets then succeeded, and its puts still failed. It was not kept:
-it fixes only reads, and also delays the redirects of a leader that has just lost its lease for good.
+**Fix.** A leaseholder queues requests while its promises have expired, but were valid one round trip ago. It uses the queue of a lease transfer's target,
+which is bounded, keeps the order, and is drained at every loss of the leadership. A leader that has lost its promises for good redirects one round trip later than before.
 
-**Rejected, without a trial.** Each of these changes ordinary failovers, for a round trip about 200 times that of a supported deployment.
+**Tried.** Queueing only fresh reads fixed the gets, and the puts still failed.
 
-- Holding all requests during a lapse. That needs a bounded queue of copied requests, which keeps their order and is drained at every loss of leadership.
-- A random delay before the router's retry. It would add up to 50 ms to each failover, and most retries would still miss the lease.
-- A longer lease. It moves the affected round trips, and lengthens each failover.
+**Rejected, without a trial.** A random delay before the router's retry would add up to 50 ms to each failover, and most retries would still miss the lease.
+A longer lease moves the affected round trips, and lengthens each failover.
 
-**Test.** `TestLapsingLeaseServesACoordinatorInAnotherZone` passes at 355 ms, and is an expected failure at 365 ms, for gets and for puts.
-`TestFreshReadOutlastsTheLeaseLapsesOfTheLastTwoVoters` shows it too, with `-seed 5` at 365 ms: after the first read, each of about 90 deliveries is redirected before a lease query.
+**Test.** `TestLapsingLeaseServesACoordinatorInAnotherZone` was an expected failure at 365 ms, and now also runs at 370 and 375 ms.
+On three processes with a round trip of 364 ms, none of 240 gets and transfers failed.

@@ -36,3 +36,12 @@ still took 1.04 s, and the seed's scenario gained nothing over 300 other schedul
 
 The blockers are lost in a handover, after which the read must include all that is resolved. And a blocker that waits in another key's queue commits at a late timestamp anyway: in the seed,
 284 ms after the read's bound. The read has to include that commit, and so waits for every lock below it. The attempt changed the argument for freshness without a gain, and was dropped.
+
+**Fixed for rejections.** A rejection now carries its version, so the decline reads the other keys at that timestamp and has no third wait.
+A value above 1 KiB was left out, and took the old path. Its rejection now has the timestamp alone, and the coordinator reads the value there. That is one round for the value and one for the
+other keys, which ignore later locks. The encoding is unchanged: earlier releases send a timestamp of zero, and ignore one that comes without a version.
+`TestBatchDeclinedForALargeValueIgnoresLaterLocks` was the expected failure.
+
+Sending a truncated value was rejected without a trial. The leaseholder knows only the folded conditions, and a prefix that equals a compared value would pass a check that must fail.
+
+Seed 2400151 passes, but its schedule has changed since. A rejection without a fence, and one of a transaction that has scanned, still need a fresh read. A batch also still waits in the queue of a contended key.

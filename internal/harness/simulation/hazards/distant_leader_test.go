@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -124,14 +123,13 @@ func TestLapsingLeaseServesACoordinatorInAnotherZone(t *testing.T) {
 			}
 			return nil
 		}
-		t.Run(name+"/355ms", func(t *testing.T) {
-			if err := checkAtRoundTrip(t, 355*time.Millisecond); err != nil {
-				t.Fatal(err)
-			}
-		})
-		t.Run(name+"/365ms", func(t *testing.T) {
-			testcheck.ExpectFailure(t, "Requests time out at a round trip just below the lease duration", checkAtRoundTrip(t, 365*time.Millisecond))
-		})
+		for _, roundTrip := range []time.Duration{355 * time.Millisecond, 365 * time.Millisecond, 370 * time.Millisecond, 375 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, "/", roundTrip), func(t *testing.T) {
+				if err := checkAtRoundTrip(t, roundTrip); err != nil {
+					t.Fatal(err)
+				}
+			})
+		}
 	}
 }
 

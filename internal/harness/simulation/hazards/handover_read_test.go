@@ -7,7 +7,6 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -71,10 +70,11 @@ func TestDeclinedBatchIgnoresLocksTakenAfterItsConfirmingReadBegan(t *testing.T)
 	s.requireSuccess(s.checkDeclineBesideLaterLock("1"))
 }
 
-// A rejection does not carry a large value. The second round of the confirming read is then at the timestamp
+// A rejection does not carry a large value. A fresh read of it would need a second round at the timestamp
 // of the latest commit of bobSavings, which is above the later lock on alice.
 func TestBatchDeclinedForALargeValueIgnoresLaterLocks(t *testing.T) {
-	testcheck.ExpectFailure(t, "A contended batch can take over a second during handovers", startScript(t).checkDeclineBesideLaterLock(strings.Repeat("1", 2<<10)))
+	s := startScript(t)
+	s.requireSuccess(s.checkDeclineBesideLaterLock(strings.Repeat("1", 2<<10)))
 }
 
 func (s *script) checkDeclineBesideLaterLock(existingValue string) error {
