@@ -192,4 +192,5 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [An independent record of clients under faults, at 6e7ae247](reviews/independent-record-at-6e7ae247.md)
 - [Independent tests of v0.1.1 and of its fixes](reviews/independent-tests-after-v0.1.1.md)
 - [Independent tests of v0.1.2 and of the changes for v0.2.0](reviews/independent-tests-after-v0.1.2.md)
+- [Three leads on slow disks and lease moves](reviews/leads-on-slow-disks-and-lease-moves.md)
 - [Review of the steady path](reviews/review-of-the-steady-path.md)

@@ -122,7 +122,7 @@ The [design decisions](../README.md) have their own index.
 - [An outgoing voter with the longest log blocked the election](replication/outgoing-voter-with-the-longest-log-blocks-election.md)
 - [A partial partition during a move blocked the election](replication/partial-partition-during-move-blocks-election.md)
 - [A removed voter supported a leader without a quorum](replication/removed-voter-supports-a-leader-without-a-quorum.md)
-- [Retries arrive while the lease has lapsed](replication/retries-arrive-while-the-lease-has-lapsed.md)
+- [Retries arrived while the lease had lapsed](replication/retries-arrive-while-the-lease-has-lapsed.md)
 - [Routers did not find a leaseholder that no listed replica followed](replication/router-misses-unlisted-leaseholder.md)
 - [Two slow syncs postponed the election](replication/two-slow-syncs-postpone-the-election.md)
 - [A wrong copy became a leaseholder](replication/wrong-copy-becomes-a-leaseholder.md)

@@ -28,10 +28,10 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 
 ## Leads without a reproduction or a fix
 
-- With 25 ms between zones and continuous lease moves, reverse scans timed out in 3 of 3 runs, against 0 of 2 with v0.1.2.
-- A stopped zone and one disk with syncs of 150 ms stalled commits for 1.5 to 2.1 s, against 0.9 to 1.2. It was not repeated after the fix of the lost vote.
+- With 25 ms between zones and continuous lease moves, reverse scans timed out in 3 of 3 runs, against 0 of 2 with v0.1.2. [Followed up](leads-on-slow-disks-and-lease-moves.md).
+- A stopped zone and one disk with syncs of 150 ms stalled commits for 1.5 to 2.1 s, against 0.9 to 1.2. It was not repeated after the fix of the lost vote. [Followed up](leads-on-slow-disks-and-lease-moves.md).
 - A node that was decommissioned while down, and restarts with v0.1.2 after the finalization, keeps running and keeps its data.
 - A limited scan is refused if a differing key directly follows its last row. `restore --abandon` skips the check of the ages.
 - A merge at 128 KiB/s may hold the merger's mutex for minutes, which delays garbage collection.
-- A commit whose stamp was waived may become ambiguous if its add's group then loses its majority.
+- A commit whose stamp was waived may become ambiguous if its add's group then loses its majority. [Followed up](leads-on-slow-disks-and-lease-moves.md).
 - After restarts of all nodes, the TypeScript client of v0.1.2 failed slightly more calls than its predecessor, in 8 of 8 pairs.
