@@ -15,6 +15,7 @@ func TestAbandonmentSeedsKeepEveryGuarantee(t *testing.T) {
 		s.abandonsEveryDeadNode = true
 		s.rounds, s.roundDuration = []dataLoss{dataLossDeath, dataLossNone}, min(s.roundDuration, 3*time.Second)
 		s.config.Settings.RepairDelay = 3 * time.Second
+		s.feedMode, s.config.Settings.ChangeRetention = feedRetained, time.Hour
 		result, err := s.runWith(trace, (*run).executeAndCheck)
 		if err != nil {
 			t.Errorf("seed=%d: %v", seed, err)
