@@ -370,6 +370,7 @@ The [design decisions](../README.md) have their own index.
 - [Steps behind a lock wait counted as a slow client](clients/steps-behind-a-lock-wait-count-as-a-slow-client.md)
 - [Python and TypeScript never committed a scan of a hot span](clients/python-and-typescript-retries-take-no-lock.md)
 - [Python committed twice after an error in a signal handler](clients/python-commits-twice-after-a-handler-error.md)
+- [A Python or TypeScript batch committed after its ambiguous error](clients/id-deadline-outlasts-the-timeout.md)
 - [Python with TLS stayed slow behind a name with silent addresses](clients/python-retries-silent-addresses.md)
 - [Stream resets misled nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)
 - [`parakvtest`, `dev` and `demo` left run records behind](clients/temporary-clusters-leave-run-records.md)

@@ -6,6 +6,8 @@ import type { CallLimits, NodeConnection } from "./node_connection";
 const identityLifetimeMilliseconds = 1000;
 const maxRecordKeyBytes = 4096;
 const headerBytes = 29;
+/** Cluster time runs slow while it leads wall time. The deadline in an ID must have passed at that of its call. */
+const minClusterClockRate = 0.98;
 
 interface Identity {
   cluster: GetClusterResponse;
@@ -26,7 +28,7 @@ export class TransactionIdSource {
       this.identity = identity;
     }
     const { clusterId, clusterTime, nodeId, incarnation } = identity.cluster;
-    const offsetMilliseconds = limits.deadline - identity.receiveTime;
+    const offsetMilliseconds = (limits.deadline - identity.receiveTime) * minClusterClockRate;
     const deadlineMicroseconds = (clusterTime >> 12n) + BigInt(Math.floor(offsetMilliseconds * 1000));
     // The node reports a longer key as the operation's error.
     const recordKey = key.subarray(0, maxRecordKeyBytes);

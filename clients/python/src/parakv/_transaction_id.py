@@ -11,6 +11,8 @@ from parakv.v1.key_value_pb2 import GetClusterResponse
 
 _IDENTITY_LIFETIME_SECONDS = 1
 _MAX_RECORD_KEY_BYTES = 4096
+# Cluster time runs slow while it leads wall time. The deadline in an ID must have passed at that of its call.
+_MIN_CLUSTER_CLOCK_RATE = 0.98
 
 
 class TransactionIdSource:
@@ -27,7 +29,8 @@ class TransactionIdSource:
             identity = (self._get_cluster(limits), time.monotonic())
             self._identity = identity
         cluster, receive_time = identity
-        deadline_microseconds = (cluster.cluster_time >> 12) + int((limits.deadline - receive_time) * 1e6)
+        offset_seconds = (limits.deadline - receive_time) * _MIN_CLUSTER_CLOCK_RATE
+        deadline_microseconds = (cluster.cluster_time >> 12) + int(offset_seconds * 1e6)
         deadline_timestamp = deadline_microseconds << 12 | cluster.node_id
         header = struct.pack(">BQQ8sI", 1, cluster.cluster_id, deadline_timestamp, os.urandom(8), cluster.incarnation)
         # The node reports a longer key as the operation's error.
