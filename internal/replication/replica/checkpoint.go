@@ -89,8 +89,9 @@ type logRecord struct {
 	group                             kv.GroupID
 	id                                kv.ReplicaID
 	term, vote, commitIndex, logEpoch uint64
-	firstIndex                        uint64
-	entries                           []wire.RaftEntry
+	// Without entries, firstIndex is zero or an index that all voters had. Releases up to v0.2.0 ignore it there.
+	firstIndex uint64
+	entries    []wire.RaftEntry
 	// isEpochProvisional is set until the checkpoint that began logEpoch is durable.
 	isEpochProvisional bool
 	// hasFilledRowGaps is set in one record, once a checkpoint of logEpoch without row gaps is durable.
@@ -137,6 +138,7 @@ func (r *Replica) appendMarkedRecord(entries []wire.RaftEntry, hasFilledRowGaps 
 	}
 	r.logPosition, r.needsCheckpoint = r.host.config.AppendLog(r.host.encode(record)), true
 	record.entries = nil
+	r.appendMatchedIndexIfDue(record, entries)
 }
 
 func (r *Replica) getAppliedState() appliedState {

@@ -84,6 +84,8 @@ func (l *Loader) Replay(data []byte) error {
 		keptIndex := max(record.firstIndex-1, r.appliedIndex)
 		r.log.TruncateAfter(keptIndex)
 		r.log.AppendEntries(record.entries[min(keptIndex+1-record.firstIndex, uint64(len(record.entries))):])
+	} else {
+		r.previousMatchedIndex = max(r.previousMatchedIndex, record.firstIndex)
 	}
 	r.commitIndex = max(r.commitIndex, record.commitIndex)
 	return nil

@@ -15,6 +15,9 @@ import (
 // repair needs too. Instead the leaseholder refuses writes once the retained entries reach their limit.
 // Aborts, fences and outcomes have a second limit, which the leader counts.
 
+// A replica records its matchedIndex once it has dropped entries of the retained log's budget divided by matchedIndexDivisor.
+const matchedIndexDivisor = 4096
+
 // retainedEntries are the applied entries in the checkpoint of a log-only replica.
 type retainedEntries struct {
 	// previous precedes entries.
@@ -62,6 +65,18 @@ func (r *Replica) getMatchedIndexFor(receiver kv.ReplicaID) uint64 {
 		}
 	}
 	return index
+}
+
+// appendMatchedIndexIfDue follows the append of record with entries, whose sync it usually shares. A restart replays
+// entries that all voters had, and a voter that has stopped since cannot tell a log-only replica to drop those.
+func (r *Replica) appendMatchedIndexIfDue(record *logRecord, entries []wire.RaftEntry) {
+	for index := range entries {
+		r.unmatchedLogBytes += len(entries[index].Data)
+	}
+	if r.unmatchedLogBytes-r.log.CountBytes() > r.host.config.RetainedLogBytes/matchedIndexDivisor && len(entries) > 0 {
+		record.firstIndex, r.unmatchedLogBytes = min(r.matchedIndex, r.appliedIndex), r.log.CountBytes()
+		r.host.config.AppendLog(r.host.encode(record))
+	}
 }
 
 // findVoterThatBlocksWrites returns the node without which a write would have no second copy, or zero.

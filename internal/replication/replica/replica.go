@@ -46,6 +46,8 @@ type Replica struct {
 	matchedIndex uint64
 	// previousMatchedIndex is the highest matchedIndex that a leader has replaced. A new leader starts at zero.
 	previousMatchedIndex uint64
+	// unmatchedLogBytes is about the size of the entries in the shared log that follow the matchedIndex recorded there.
+	unmatchedLogBytes int
 	// withheldIndex is the latest wire.Raft.WithheldIndex.
 	withheldIndex uint64
 	// leaderCommitIndex is the highest that a leader has sent. It is beyond the log only while the replica catches up.

@@ -19,5 +19,9 @@ could drop an entry that only the third voter had synced. It stops at the leader
 **Two elections.** The script still failed in 3 of 7 runs. A trace showed an inherited index of zero in the groups with several elections: the first new leader had sent its own index, zero, which replaced
 that of its followers. A replica keeps the highest index that it has known (`TestMatchedIndexOfAStoppedVoterSurvivesTwoElections`). The first guess, the bound by the leader's synced index, was wrong.
 
-**Limit.** The index is in memory only, so a restart of both running replicas forgets it. `TestRestartedLeaderReleasesTheEntriesThatAllVotersHad` is the expected failure.
-A fix needs the index in the log's records, and would only postpone the refusal.
+**A restart of both running replicas** forgot the index. Each replica now records it in the shared log, once it has dropped 1/4096 of the retained log's budget, which is 32 KiB by default.
+The record has no entries, and carries the index in its field `firstIndex`, which every earlier release decodes and ignores in such a record. So it needs no cluster version.
+It directly follows a record with entries and usually shares its sync. Its cost, about 25 bytes per 32 KiB, was not measured under load.
+`TestRestartedLeaderReleasesTheEntriesThatAllVotersHad` was the expected failure. `TestRestartedLeaderReleasesNoEntryThatAStoppedVoterLacks` requires that the other entries stay.
+
+**Limit.** A group's last writes before it goes idle are recorded only with its next write. The refusal [at the limit](log-only-replica-truncates-second-copy.md#open-writes-stop-at-the-limit) remains.

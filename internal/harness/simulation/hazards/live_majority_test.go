@@ -80,7 +80,22 @@ func TestFormerLeaderWithoutRowsRetainsNoEntryThatAllVotersHad(t *testing.T) {
 	s.commitBatch(makeAdd(bob, 1))
 }
 
-// The leader's knowledge of the stopped voter's log is in memory only.
+func TestRestartedLeaderReleasesNoEntryThatAStoppedVoterLacks(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallRetainedLog.RetainedLogBytes})
+	leader, logOnlyHost, absent := s.getInitialMembers(bob)
+	killHosts(absent)
+	s.commitBatch(makePuts(bob, fillRowCount, strings.Repeat("v", 2000))...)
+	for range 3 {
+		s.runFor(quietPeriod)
+		s.commitBatch(makeAdd(bob, 1))
+	}
+	killHosts(leader)
+	s.loseRows(logOnlyHost)
+	s.restartHosts(leader)
+	s.runFor(3 * time.Second)
+	s.submitBatch(s.coordinator, makeAdd(bob, 1)).requireError(reasonUnavailable)
+}
+
 func TestRestartedLeaderReleasesTheEntriesThatAllVotersHad(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{RetainedLogBytes: smallRetainedLog.RetainedLogBytes})
 	leader, logOnlyHost, absent := s.getInitialMembers(bob)
@@ -93,11 +108,9 @@ func TestRestartedLeaderReleasesTheEntriesThatAllVotersHad(t *testing.T) {
 	s.loseRows(logOnlyHost)
 	s.restartHosts(leader)
 	s.runFor(3 * time.Second)
-	var violation error
 	if failure := s.submitBatch(s.coordinator, makeAdd(bob, 1)).awaitResponse().GetError(); failure != nil {
-		violation = fmt.Errorf("the stopped voter lacks no write, but an add failed with error=%v", failure)
+		t.Fatalf("the stopped voter lacks no write, but an add failed with error=%v", failure)
 	}
-	testcheck.ExpectFailure(t, "A damaged table beside a stopped node stops writes", violation)
 }
 
 func TestFullLogOnlyReplicaRetainsNoFurtherEntries(t *testing.T) {
