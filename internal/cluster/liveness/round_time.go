@@ -100,8 +100,8 @@ func (t *Tracker) ObserveCompletedLag(now, localLag time.Duration) {
 	t.lag.nearestRoundTime.Store(int64(2*t.lag.typicalNearestRoundTrip.median + peakLag))
 	t.lag.unqueuedRoundTime.Store(int64(2*t.lag.leastRoundTrip.addSample(now, t.lag.typicalRoundTrip.median) + totalLag))
 	peakSync := t.lag.greatestSync.addSample(now, computeMedian(syncs, 0))
-	// That is the sync in progress and the command's own, with a margin of a quarter.
-	syncTime := min(peakSync*5/2, peakLag)
+	// That is the sync in progress and the command's own. loopTime has the margin.
+	syncTime := min(2*peakSync, peakLag)
 	loopTime := heartbeatInterval + 3*4*max(typicalLag-2*peakSync, 0)
 	t.lag.commandSyncTime.Store(int64(syncTime))
 	t.lag.commandTime.Store(int64(2*t.lag.typicalRoundTrip.median + min(syncTime+loopTime, peakLag)))

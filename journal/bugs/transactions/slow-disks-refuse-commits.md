@@ -14,11 +14,11 @@ reached this limit was aborted, although the abort waited for later syncs than t
 
 ## Fix
 
-- The least commit timeout counts two and a half of the longest recent typical syncs, and the loops' part of the lag as before. It never exceeds
+- The least commit timeout counts two of the longest recent typical syncs, and the loops' part of the lag as before. It never exceeds
   the round time, and equals it while syncs take under 2 ms. The other users of the round time keep their margin.
 - A staged commit that waits for no lock continues for as long as those syncs take.
 
-**Cost.** If a group fails in that time, the abort starts up to two and a half syncs later, and its response can be late by as much.
+**Cost.** If a group fails in that time, the abort starts up to two syncs later, and its response can be late by as much.
 
 ## Tests
 
