@@ -26,7 +26,9 @@ Only the last was built.
 | Catch-up after a restart | 1.1, 0.9 and 1.6 s | 3.1, 0.7 and 1.0 s |
 | Peak memory of a node | 1.5 to 1.6 GB | 2.4 to 2.5 GB |
 
-So a rebuild takes about twice as long where the cores are the limit: blocks are copied undecoded, but both replicas decode and hash each row. The memory was not traced; the pages do pass through the block cache.
+So a rebuild takes about twice as long where the cores are the limit: blocks are copied undecoded, but both replicas decode and hash each row. The pages pass through the block cache, whose default limit is a sixteenth of the memory.
+That explains most of the peak. With 0.6 GB of tables on three cores, a node peaked at 1.8 GB, and at 1.1 GB with `--cache-bytes` of 64 MiB. Those rebuilds took 10.7 and 14.8 s, in one run each.
+The comparison could bypass the cache, as merges do, which was not built.
 No comparison runs without a copy. The main job was not measured for this change.
 
 A checked load with values of up to 1 MiB went through 60 copies from kills, wipes and moves. No commit failed, no read was wrong, and `parakv verify` found nothing.

@@ -44,7 +44,7 @@ func (t *Tracker) PrepareAbandonment(node kv.NodeID, now time.Duration) error {
 	if p.replicaCount.Load() == 0 {
 		timeout += reportInterval
 	}
-	if contactAt := max(p.heartbeatAt, p.repliedAt); contactAt != 0 && now-contactAt < timeout {
+	if contactAt := max(time.Duration(p.heartbeatAt.Load()), p.repliedAt); contactAt != 0 && now-contactAt < timeout {
 		return fmt.Errorf("node_id=%d is running and sends heartbeats to node_id=%d", node, t.config.NodeID)
 	}
 	p.preparedUntil = now + limits.AbandonmentPreparationDuration

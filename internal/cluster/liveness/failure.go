@@ -31,7 +31,7 @@ func (t *Tracker) DeclareFailed(node kv.NodeID, now time.Duration) {
 		t.config.OnChange()
 	}
 	// If the peer has missed two heartbeats, the other leases are that far ahead already, and one step suffices.
-	withdrawAt := max(now, min(now+withdrawalDelay, p.heartbeatAt+overdueTimeout))
+	withdrawAt := max(now, min(now+withdrawalDelay, time.Duration(p.heartbeatAt.Load())+overdueTimeout))
 	if p.promisedEpoch.Load() == 0 || !p.isLeader || p.promiseExpiry <= withdrawAt || t.smallStepLead > maxWallLead {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -38,9 +39,10 @@ type exchange struct {
 	silentSince time.Duration
 	// probedUntil is set by probeSilentZone and probeIsolation, and cleared by a response.
 	probedUntil time.Duration
-	// repliedAt is when the last reply arrived, and heartbeatAt the last heartbeat.
-	repliedAt, heartbeatAt time.Duration
-	nextClockProbeAt       time.Duration
+	// repliedAt is when the last reply arrived, and heartbeatAt the time.Duration of the last heartbeat.
+	repliedAt        time.Duration
+	heartbeatAt      atomic.Int64
+	nextClockProbeAt time.Duration
 	// heartbeatArrivedAt also counts the heartbeats that this node has ignored.
 	heartbeatArrivedAt time.Duration
 	// wallOffset is the peer's wall clock minus this node's monotonic clock.
@@ -247,7 +249,8 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		Run:               t.run, DirectoryVersion: t.directory.Version, AbandonedNodes: t.abandonedNodes,
 	}
 	if isAdmitted {
-		p.heartbeatAt, reply.IsKnownRunDurable = now, t.IsRunDurable(from, heartbeat.Run.ID)
+		p.heartbeatAt.Store(int64(now))
+		reply.IsKnownRunDurable = t.IsRunDurable(from, heartbeat.Run.ID)
 		p.isLeader = heartbeat.IsLeader
 		for _, node := range heartbeat.QuarantinedNodes {
 			t.markQuarantined(node, now)
@@ -325,9 +328,9 @@ func (t *Tracker) ReportConnectionLost(node kv.NodeID, now time.Duration) {
 	}
 }
 
-// GetLastHeartbeatTime returns when the last heartbeat from node arrived, or zero.
+// GetLastHeartbeatTime returns when the last heartbeat from node arrived, or zero. It is safe for any goroutine.
 func (t *Tracker) GetLastHeartbeatTime(node kv.NodeID) time.Duration {
-	return t.getOrCreatePeer(node).heartbeatAt
+	return time.Duration(t.getOrCreatePeer(node).heartbeatAt.Load())
 }
 
 // HasEverReplied reports whether node has replied to a heartbeat of this run.

@@ -13,7 +13,7 @@
 //   - V3. A voter with a row gap or in a handover reads no page, and all read the spans of one generation.
 //   - V4. A stored row is a committed fact, so a majority proves nothing. A row is copied even if one
 //     voter has it, unless a voter without it may have collected its deletion. The operator decides those.
-//   - V5. While a group has a difference, it keeps its ranges and its working voters, and a voter
+//   - V5. While a group has a difference, it keeps its ranges and the voters that are not lost, and a voter
 //     that lacks rows avoids the lease. That ends only after the repairs are flushed.
 //   - V6. A learner may have copied a difference. So from the first one on, a pass treats the learners as voters too.
 //
@@ -38,7 +38,7 @@
 //   - V11. Cluster version 1 has no disputes. So each replica with a difference starts a pass when the version
 //     rises or its node starts, and the finalization of the upgrade lasts until those have finished (finalization.go).
 //   - V12. A key list deletes no disputed row. A replica of an earlier release, or one with a new dispute, may differ in any
-//     row. So until a pass has covered all keys, its key lists delete only expired rows, and its group keeps its ranges.
+//     row. So until a pass has covered all keys, its key lists delete only expired rows, and its group keeps its ranges and voters.
 //     A node runs those passes at its start (first_pass.go).
 //   - V13. A waiting copy can report a row after its decision. So a pass that decides rows repeats itself while that
 //     lowers the number of their disputes.

@@ -11,7 +11,10 @@ import (
 func (h *Host) AddToReport(report *wire.NodeReport) {
 	report.ReplicaCount += uint32(len(h.replicas))
 	for _, r := range h.replicas {
-		report.Versions.AddReplica(r.state.GetVersion())
+		// An uninitialized replica writes nothing, and gets the version of its leader's state.
+		if r.isInitialized() {
+			report.Versions.AddReplica(r.state.GetVersion())
+		}
 		if !r.isServing() {
 			continue
 		}

@@ -187,10 +187,21 @@ func (r *Replica) isKnownIncomplete(id kv.ReplicaID) bool {
 	return slices.Contains(r.verification.IncompleteReplicas, id)
 }
 
-// mayHaveOnlyCopy reports whether the leader must keep voter. A failed voter is
+// mayHaveOnlyCopy reports whether the leader must keep voter. A lost voter is
 // still replaced, because no comparison can finish without three working ones.
 func (r *Replica) mayHaveOnlyCopy(voter kv.ReplicaID) bool {
-	return r.verification.HasDifference && r.isReachablePeer(voter) && !r.isKnownLogOnly(voter) && r.getStoragePressure(voter) < wire.PressureDiskExhausted
+	return r.mayDiffer() && !r.isLostVoter(voter) && !r.isKnownLogOnly(voter) && r.getStoragePressure(voter) < wire.PressureDiskExhausted
+}
+
+// isLostVoter reports whether voter's data is gone, or this leader has not heard it for the repair delay.
+// That the directory lists a replacement is no evidence, because a move may have been pending before a restart.
+func (r *Replica) isLostVoter(voter kv.ReplicaID) bool {
+	if r.isReachablePeer(voter) {
+		return false
+	}
+	tracker, d, now := r.context.Liveness, r.context.Directory, r.context.Now
+	silence := now - max(tracker.GetLastHeartbeatTime(voter.Node()), r.leadership.since)
+	return silence > d.Settings.RepairDelay || tracker.IsAbandoned(voter.Node(), now) || d.FindNode(voter.Node()).IsQuarantined
 }
 
 // transferLeaseToCompleteReplica does nothing if every other eligible replica lacks rows too.

@@ -106,6 +106,7 @@ func TestUnresolvedRowOutlastsTheReplicaWithItsRightValue(t *testing.T) {
 	replaceSavingsValue(leader, createdAt)
 	replaceSavingsValue(follower, createdAt)
 	s.requireVerification(savingsSpan, verification.KeepNeither, 0, 1)
+	s.setRepairDelay(s.rival, time.Second)
 	crashHosts(replaced)
 	s.listReplica(s.observer)
 	s.awaitClosedRowGaps(s.observer)

@@ -1,0 +1,51 @@
+package hazards
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/node/verification"
+)
+
+func TestPendingMoveKeepsTheLastCopyOfARowDuringARestart(t *testing.T) {
+	s, complete := startScriptWithOnlyCopy(t)
+	s.setRepairDelay(s.rival, time.Minute)
+	s.listReplica(s.observer)
+	killHosts(complete)
+	s.runFor(detectionPeriod)
+	s.restartHosts(complete)
+	s.runFor(stepTimeout)
+	requireEqual(s, "is_voter", containsHost(s.awaitLeaseholder(bob).Voters, complete.GetID()), true)
+
+	s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
+	s.awaitReplacement(bob, complete.GetID())
+	s.requireSuccess(s.checkSavings())
+}
+
+func TestPendingMoveKeepsTheVoterOfAnUncomparedGroupDuringARestart(t *testing.T) {
+	s := startScriptWithCollection(t)
+	s.setRepairDelay(s.rival, time.Minute)
+	s.runFor(2 * shortRetention) // After a checkpoint, no replay restores the row.
+	leader, follower, complete := s.getInitialMembers(bob)
+	killHosts(complete)
+	leader.ClearRows(savingsSpan)
+	follower.ClearRows(savingsSpan)
+	removeUncomparedMarks(leader, follower)
+	killHosts(leader, follower)
+	s.restartHosts(leader, follower)
+	s.listReplica(s.observer)
+	s.runFor(detectionPeriod)
+	s.restartHosts(complete)
+	s.runFor(detectionPeriod)
+	s.awaitReplacement(bob, complete.GetID())
+	s.requireSuccess(s.checkSavings())
+}
+
+func TestFinalizationEndsWhileAnUnresolvedRowBlocksAMove(t *testing.T) {
+	s, _ := startScriptWithUndisputedRow(t)
+	s.listReplica(s.observer)
+	s.runFor(time.Second)
+	s.finalizeUpgrade()
+	s.submitGet(bobSavings).requireDispute(bobSavings)
+	s.requireVerification(savingsSpan, verification.KeepRows, 1, 0)
+}
