@@ -135,6 +135,7 @@ The [design decisions](../README.md) have their own index.
 - [`GetOutcome` answered from an outcome on which the replicas differ](replication/disputed-outcome-is-answered.md)
 - [A limited scan was refused for a row after its last one](replication/limited-scan-is-refused-before-a-dispute.md)
 - [A replica that caught up under heavy writes stored them twice](replication/catch-up-stores-applied-rows-twice.md)
+- [A move at a low copy rate never finished](replication/throttled-stream-is-refused.md)
 - [A restart during a pending move deleted the last copy of a row](replication/pending-move-deletes-the-last-copy.md)
 - [`upgrade finalize` never ended while an unresolved row blocked a move](replication/blocked-move-prolongs-the-finalization.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)

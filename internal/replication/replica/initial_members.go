@@ -62,6 +62,7 @@ func makeInitialAppliedState(voters []kv.ReplicaID, state *groupstate.State) app
 
 // WriteInitialCheckpoints creates the replicas of a founding node.
 func WriteInitialCheckpoints(session *mvcc.Session, node kv.NodeID, d *directory.Directory) {
+	session.PutMetadata([]byte(uncomparedMarksKey), nil) // These replicas are from no earlier release.
 	for _, group := range d.Groups {
 		if id := group.FindReplica(node); id != 0 && group.IsInitial() {
 			initial := makeInitialAppliedState(group.Replicas, groupstate.NewInitial(nil, d.GetGroupSpans(group.ID)))

@@ -129,7 +129,7 @@ func (f *snapshotFetch) requestNextChunk() {
 	}
 	f.request.Index, f.request.Attempt, f.request.Rows = f.request.Index+1, 0, nil
 	if f.request.TargetBytes = uint32(min(f.window.GetByteCount(), f.getMaxChunkBytes())); f.request.Index == 1 {
-		f.request.Rows = f.rows
+		f.request.Rows, f.respondedAt = f.rows, f.replica.context.Now
 	}
 	f.isWaiting, f.requestedAt = true, f.replica.context.Now
 	f.sendRequest()
@@ -217,14 +217,16 @@ func (h *Host) tickFetches() {
 	now := h.context.Now
 	h.snapshots.fetches = slices.DeleteFunc(h.snapshots.fetches, func(f *snapshotFetch) bool { return f.isEnded })
 	for _, f := range h.snapshots.fetches {
+		// A source would refuse the probe of a stream whose first request is throttled.
+		isKnownToSource := f.rows == nil || f.request.Index > 0
 		switch {
-		case now-f.respondedAt >= fetchTimeout || f.isSenderLost() || f.isSourceRemoved():
+		case isKnownToSource && now-f.respondedAt >= fetchTimeout || f.isSenderLost() || f.isSourceRemoved():
 			f.endStream(false)
 		case f.isThrottled && now-f.requestedAt >= fetchTimeout && f.replica.lacksSpaceForRows() && f.replica.getStoragePressure(f.replica.id).IsDiskFull():
 			f.endStream(false) // The stream keeps the source from removing tables.
 		case f.isThrottled && f.mayRequestChunk():
 			f.requestNextChunk()
-		case now-f.probedAt >= streamProbeInterval:
+		case isKnownToSource && now-f.probedAt >= streamProbeInterval:
 			f.sendRequest()
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	uncomparedMarksKey = "uncompared-marks"
 )
 
-// restoreUncomparedMarks marks every replica if an earlier release has written the store. A new store has no replica yet.
+// restoreUncomparedMarks marks every replica if an earlier release has written the store. A new store has no replica yet, or those of WriteInitialCheckpoints.
 func (l *Loader) restoreUncomparedMarks() error {
 	_, hasMarks, err := l.store.GetMetadata([]byte(uncomparedMarksKey))
 	if err != nil {

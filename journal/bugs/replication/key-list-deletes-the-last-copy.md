@@ -21,6 +21,9 @@ A node runs those passes at its start, without pauses. The replicas of a new sto
 
 The marks are two kinds of empty rows of metadata. No earlier release reads their keys, so they need no cluster version.
 
+The first version took the checkpoints of a founding node for those of an earlier release, so every new cluster started uncompared.
+A simulation seed showed that once such groups kept their voters. `TestReplicaOfANewClusterIsNotUncompared` covers it.
+
 **Tests.** `hazards/uncompared_test.go`. `TestCatchUpKeepsTheLastCopyOfARowBeforeAnyVerification` was the expected failure, and now first removes the marks, as in a store of an earlier release.
 On three processes of v0.1.1, the row was removed from two stores while the third node was down. Started with v0.2.0, that node deleted the row, and `verify` found no difference.
 With the fix, `verify` listed it and the one deleted key, and `--keep rows` restored it.

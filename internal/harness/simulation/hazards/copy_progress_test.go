@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -91,6 +93,21 @@ func TestCopyOmitsTheRowsThatItsReceiverHasAppliedBetweenTwoGaps(t *testing.T) {
 	heldRows.dropMessages()
 	s.awaitRows(receiver)
 	requireBelow(s, "received_bytes", int(s.countEvents("snapshot_byte_received")), 4*missedRowCount*missedValueBytes)
+}
+
+// The rate limit delays the first request of each further stream by more than the interval of the probes.
+func TestSourceRefusesNoStreamOfASlowMove(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{SnapshotChunkBytes: 16 << 10, Settings: directory.Settings{CopyBytesPerSecond: 16 << 10}})
+	s.commitBatch(makePuts(bob, 40, testcheck.MakeRandomText(1, 2<<10))...)
+	s.waitUntilConverged()
+	refusals := s.recordMessages(messages{to: s.observer, class: func(body wire.Message) bool {
+		chunk, isChunk := body.(*wire.SnapshotChunk)
+		return isChunk && chunk.Type == wire.ChunkRefused
+	}})
+	s.listReplica(s.observer)
+	s.awaitEvent("snapshot_state_installed")
+	s.awaitRows(s.observer)
+	requireEqual(s, "refusal_count", refusals.countMessages(), 0)
 }
 
 func TestCopyIsPacedOnlyWhileTheSyncsOfOneSideAreSlow(t *testing.T) {

@@ -49,3 +49,14 @@ func TestFinalizationEndsWhileAnUnresolvedRowBlocksAMove(t *testing.T) {
 	s.submitGet(bobSavings).requireDispute(bobSavings)
 	s.requireVerification(savingsSpan, verification.KeepRows, 1, 0)
 }
+
+// No pass has run yet, so only the origin of the store can permit the key lists.
+func TestReplicaOfANewClusterIsNotUncompared(t *testing.T) {
+	s := startScriptWithCollection(t)
+	lagging := s.listMembersOfBob()[2]
+	requireEqual(s, "verified_at", s.inspectReplica(bob, lagging).VerifiedAt, 0)
+	s.missCollectedDeletion(lagging, "bob/temporary")
+	s.restartHosts(lagging)
+	s.awaitClosedRowGaps(lagging)
+	s.requireEventCount("digest_differed", 0)
+}
