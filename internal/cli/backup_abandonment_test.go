@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"strings"
@@ -8,6 +9,10 @@ import (
 	"testing"
 	"time"
 
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
+	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
@@ -60,4 +65,35 @@ func TestStandbyIsNotPromotedAfterAnAbandonment(t *testing.T) {
 	standby.requireOutput(exitFailure, "a node of this cluster was abandoned", "promote", "--confirm")
 	standby.requireOutput(exitFailure, "a node of this cluster was abandoned", "restore", location, "--follow")
 	standby.requireOutput(exitFailure, "the cluster is closed", "get", "alice", "--timeout=2s")
+}
+
+// v0.1.1 ends the earlier feed positions only if the directory has recorded the abandonment.
+func TestAbandonmentAtTheInitialVersionReturnsOnceItIsRecorded(t *testing.T) {
+	cluster := commandCluster{t, servertest.StartCluster(t, servertest.Options{Configure: func(_ int, config *server.Config) { config.InitialVersion = clusterversion.Initial }})}
+	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
+	cluster.requireSuccess(cluster.StopNode(2))
+	cluster.restartOnCopy(0)
+	cluster.waitForOutput("log_copied", "node", "abandon", cluster.Endpoints[2], "--dry-run")
+	var pool adminclient.Pool
+	defer pool.Close()
+	getDirectoryVersion := func(index int) uint64 {
+		connection, err := pool.GetConnection(cluster.Endpoints[index])
+		cluster.requireSuccess(err)
+		sample, err := parakvv1.NewMonitoringClient(connection).SampleNode(t.Context(), &parakvv1.SampleNodeRequest{})
+		cluster.requireSuccess(err)
+		return sample.DirectoryVersion
+	}
+	previousVersion := max(getDirectoryVersion(0), getDirectoryVersion(1))
+	var output bytes.Buffer
+	arguments := []string{"node", "abandon", cluster.Endpoints[2], "--accept-data-loss", "--endpoints", strings.Join(cluster.Endpoints, ",")}
+	if exitCode := runCommand(t.Context(), arguments, strings.NewReader(""), &output, &output); exitCode != exitSuccess {
+		t.Fatalf("exit_code=%d with output=%q", exitCode, output.String())
+	}
+	// A busy machine may exceed the wait.
+	isPending := strings.Contains(output.String(), "has yet to record")
+	for index := range 2 {
+		if !isPending && getDirectoryVersion(index) <= previousVersion {
+			t.Errorf("the directory of node_index=%d lacks the abandonment", index)
+		}
+	}
 }

@@ -132,6 +132,9 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 		fmt.Fprintln(table, "\nNo remaining disk shows signs of loss. No commit is lost, unless an unconfirmed one was restored from a volume snapshot or ignores syncs.")
 	}
 	fmt.Fprintln(table, "An abandonment ends every position of the change feed. Afterwards, start a new continuous backup and standby, and each consumer from a snapshot.")
+	if plan.IsRecordPending {
+		fmt.Fprintln(table, "The system group has yet to record the abandonment. Until 'parakv status' is healthy, start no node with v0.1.1, which would continue those positions.")
+	}
 	if err := plan.CheckReleases(); err != nil {
 		fmt.Fprintf(table, "The abandonment would be refused: %v.\n", err)
 	}

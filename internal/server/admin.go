@@ -11,7 +11,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/timers"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/node"
 	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 )
 
@@ -129,7 +131,25 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 	if rejection != nil {
 		return nil, status.Error(codes.FailedPrecondition, rejection.Error())
 	}
-	return &parakvv1.AbandonNodeResponse{}, err
+	if err != nil || request.Prepare {
+		return &parakvv1.AbandonNodeResponse{}, err
+	}
+	return &parakvv1.AbandonNodeResponse{IsRecordPending: !waitUntilRollbackIsSafe(ctx, d.node, id)}, nil
+}
+
+// waitUntilRollbackIsSafe reports whether no release that the cluster version permits would ignore the abandonment of id.
+func waitUntilRollbackIsSafe(ctx context.Context, n *node.Node, id kv.NodeID) bool {
+	const recordTimeout, pollInterval = 10 * time.Second, 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	for {
+		if d := n.GetDirectory(); d.ActiveVersion.HasGate(clusterversion.HistoryTimes) || d.HasAbandonedNode(id) {
+			return true
+		}
+		if timers.SleepFor(ctx, pollInterval) != nil {
+			return false
+		}
+	}
 }
 
 // checkAbandonmentRequest refuses the command of an earlier release, which abandons a node also beside one of v0.1.1.

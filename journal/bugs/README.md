@@ -425,6 +425,7 @@ The [design decisions](../README.md) have their own index.
 - [A promotion that the cluster version refused still ended the standby](backup/refused-promotion-ends-the-standby.md)
 - [The upgrade did not end a running backup that had passed an abandonment](backup/running-backup-passes-a-dated-abandonment.md)
 - [The time of an abandonment could precede the commits that it lost](backup/abandonment-time-precedes-lost-commits.md)
+- [A rollback to v0.1.1 directly after an abandonment ended no feed](backup/rollback-precedes-the-record-of-an-abandonment.md)
 - [A restore combined the commits on both sides of an abandonment of v0.1.1](backup/restore-combines-both-sides-of-an-abandonment.md)
 - [The finalization ended feeds too late, or not at all](backup/finalization-and-earlier-abandonments.md)
 - [A backup's check for an abandonment passed without the system group](backup/abandonment-check-passes-without-the-system-group.md)

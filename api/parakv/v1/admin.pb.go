@@ -1010,9 +1010,12 @@ func (x *AbandonNodeRequest) GetReleasesChecked() bool {
 }
 
 type AbandonNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At cluster version 1, the call waits up to 10 seconds for the directory's record of the abandonment, without
+	// which v0.1.1 would continue feeds and snapshots after a rollback. This is set if the node still lacks it.
+	IsRecordPending bool `protobuf:"varint,1,opt,name=is_record_pending,json=isRecordPending,proto3" json:"is_record_pending,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AbandonNodeResponse) Reset() {
@@ -1043,6 +1046,13 @@ func (x *AbandonNodeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbandonNodeResponse.ProtoReflect.Descriptor instead.
 func (*AbandonNodeResponse) Descriptor() ([]byte, []int) {
 	return file_parakv_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AbandonNodeResponse) GetIsRecordPending() bool {
+	if x != nil {
+		return x.IsRecordPending
+	}
+	return false
 }
 
 type SetFaultsRequest struct {
@@ -1282,8 +1292,9 @@ const file_parakv_v1_admin_proto_rawDesc = "" +
 	"\x12AbandonNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aprepare\x18\x02 \x01(\bR\aprepare\x12)\n" +
-	"\x10releases_checked\x18\x03 \x01(\bR\x0freleasesChecked\"\x15\n" +
-	"\x13AbandonNodeResponse\"\xff\x02\n" +
+	"\x10releases_checked\x18\x03 \x01(\bR\x0freleasesChecked\"A\n" +
+	"\x13AbandonNodeResponse\x12*\n" +
+	"\x11is_record_pending\x18\x01 \x01(\bR\x0fisRecordPending\"\xff\x02\n" +
 	"\x10SetFaultsRequest\x12(\n" +
 	"\x10blocked_node_ids\x18\x01 \x03(\rR\x0eblockedNodeIds\x126\n" +
 	"\x17send_delay_microseconds\x18\x02 \x01(\x04R\x15sendDelayMicroseconds\x12:\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -53,9 +54,12 @@ func (p *Plan) callNodes(ctx context.Context, pool *adminclient.Pool, isPreparat
 	for range p.NodeIDs {
 		addresses = append(addresses, p.upAddresses...)
 	}
-	return errors.Join(pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) error {
+	responses := make([]*parakvv1.AbandonNodeResponse, len(addresses))
+	err := errors.Join(pool.CallEach(addresses, func(index int, connection *grpc.ClientConn) (err error) {
 		request := &parakvv1.AbandonNodeRequest{NodeId: p.NodeIDs[index/len(p.upAddresses)], Prepare: isPreparation, ReleasesChecked: true}
-		_, err := parakvv1.NewAdminClient(connection).AbandonNode(ctx, request)
+		responses[index], err = parakvv1.NewAdminClient(connection).AbandonNode(ctx, request)
 		return err
 	})...)
+	p.IsRecordPending = slices.ContainsFunc(responses, (*parakvv1.AbandonNodeResponse).GetIsRecordPending)
+	return err
 }

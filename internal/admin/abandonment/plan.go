@@ -40,6 +40,8 @@ type Plan struct {
 	ResumesSystemGroup bool `json:"resumes_system_group"`
 	// OutdatedNodeIDs are running nodes of v0.1.1 or earlier, which would continue feeds and snapshots across the abandonment.
 	OutdatedNodeIDs []uint32 `json:"outdated_node_ids,omitempty"`
+	// IsRecordPending is as in parakvv1.AbandonNodeResponse, for any node. Execute sets it.
+	IsRecordPending bool `json:"is_record_pending,omitempty"`
 
 	upAddresses []string
 }
