@@ -37,6 +37,7 @@ type lagSampler struct {
 	dueAt       time.Duration
 	shardProbes [MaxShardCount]lagProbe
 	logProbe    lagProbe
+	cpuProbe    cpuProbe
 	// probedPosition is the end of the log when logProbe started.
 	probedPosition raftlog.Position
 	// leaderStalls has each shard's latest result of MeasureLeaderStall.
@@ -128,6 +129,7 @@ func (c *controlLoop) sampleJitter(wakeDelay time.Duration) {
 	for index := range c.node.shards {
 		shardLag = max(shardLag, c.lagSampler.shardProbes[index].measureLag(c.context.Now))
 	}
+	c.node.liveness.ObserveCPUWait(c.sampleCPUWait())
 	switch hasChanged, jitter := c.node.liveness.ObserveLoopDelays(c.context.Now, wakeDelay, shardLag, c.node.getBusyLag()); {
 	case !hasChanged:
 	case c.node.liveness.HasJitter():

@@ -17,6 +17,7 @@ import (
 //  2. The node keeps the greatest input of each recent period. Its jitter is their median, which no single pause changes.
 //  3. It reports a higher quantile to its peers, so a delay that they share reaches their reports before its own median.
 //  4. While its jitter is far above the reports of its groups' better replicas, it is degraded, and gives up its leases and clients.
+//  5. Its shards are then light threads too. So it recovers only if a busy thread waits not much longer than its replicas' do.
 //
 // See journal/replication/jitter.md.
 
@@ -34,6 +35,9 @@ const (
 	recoveryPercent = 75
 	// reliefTime is how soon a jitter that the node's own work causes ends after that work has moved.
 	reliefTime = medianWindowLength * linkPeriod * 3 / 2
+	// From carryTime after a move, the new leader's report has the jitter that came with the leases. It must last for carryCheckTime.
+	carryTime      = medianWindowLength * linkPeriod / 2
+	carryCheckTime = 2 * reliefTime
 	// loadJitterLifetime is how long the node then tolerates that jitter.
 	loadJitterLifetime = 10 * time.Minute
 )
@@ -79,20 +83,23 @@ func (j *peerJitter) observeRoundTrip(roundTrip time.Duration) {
 // jitterDetector belongs to the control loop.
 type jitterDetector struct {
 	slownessDetector
-	wakeDelays, shardDelays          periodMaxima
-	wakePeriodEndAt, linkPeriodEndAt time.Duration
+	wakeDelays, shardDelays, cpuWaits periodMaxima
+	wakePeriodEndAt, linkPeriodEndAt  time.Duration
 	// linkMedian and linkUpperQuartile are those of the best link.
 	linkMedian, linkUpperQuartile time.Duration
 	// median is the node's jitter, and upperQuartile what it reports.
 	median, upperQuartile time.Duration
 	// loadJitter is the part of the jitter that the latest move has shown to belong to the work. It applies until loadJitterExpiry.
 	loadJitter, loadJitterExpiry time.Duration
-	// upperQuartileAtMove is the most that the move can have carried to a replica, and linkUpperQuartileAtMove what the load can explain on the links.
-	upperQuartileAtMove, linkUpperQuartileAtMove time.Duration
+	// carriedJitter is the most that the move can have carried to a replica, and linkUpperQuartileAtMove what the load can explain on the links.
+	carriedJitter, linkUpperQuartileAtMove time.Duration
 }
 
 // HasJitter reports whether this node's jitter makes it degraded. Any goroutine may call it.
 func (t *Tracker) HasJitter() bool { return t.lag.hasJitter.Load() }
+
+// ObserveCPUWait takes for how long a busy thread was preempted, or zero. It precedes ObserveLoopDelays.
+func (t *Tracker) ObserveCPUWait(wait time.Duration) { t.lag.jitter.cpuWaits.observeSample(wait) }
 
 // ObserveLoopDelays takes how late the control loop is for a lag sample, and the longest wait for a shard. It reports
 // whether HasJitter has changed. busyLag is as in ObserveLag.
@@ -112,6 +119,7 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 		d.wakePeriodEndAt = now + wakePeriod
 		d.wakeDelays.endPeriod()
 		d.shardDelays.endPeriod()
+		d.cpuWaits.endPeriod()
 	}
 	d.median = max(d.wakeDelays.median, d.linkMedian)
 	d.upperQuartile = max(d.wakeDelays.computeUpperQuartile(), d.shardDelays.computeUpperQuartile(), d.linkUpperQuartile)
@@ -125,19 +133,25 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 			limit = linkLimit
 		}
 	}
-	if d.isSlow {
-		t.measureLoadJitter(now, d.median > limit)
-	}
 	// The median already spans many samples, so a high one must not shorten the wait for the peers' reports.
-	if hasChanged = d.observeSample(now, min(d.median, limit+1), limit); !hasChanged {
+	sample := min(d.median, limit+1)
+	if d.isSlow {
+		if t.lacksCPUTime() {
+			sample = limit + 1
+		}
+		t.measureLoadJitter(now, sample > limit)
+	}
+	if hasChanged = d.observeSample(now, sample, limit); !hasChanged {
 		return false, d.median
 	}
 	if d.isSlow {
 		d.loadJitter, d.loadJitterExpiry = min(d.median, busyLag), now+loadJitterLifetime
-		d.upperQuartileAtMove, d.linkUpperQuartileAtMove = d.upperQuartile, d.linkUpperQuartile
+		d.carriedJitter, d.linkUpperQuartileAtMove = d.upperQuartile, d.linkUpperQuartile
 		for p := range t.iteratePeers() {
 			p.lag.jitter.reportedAtMove = p.lag.jitter.reported
 		}
+	} else {
+		d.loadJitter = max(d.loadJitter, d.carriedJitter)
 	}
 	t.lag.hasJitter.Store(d.isSlow)
 	t.publishDegradation()
@@ -200,21 +214,35 @@ func (t *Tracker) computeJitterLimit(now, loadJitter time.Duration) time.Duratio
 	return max(limit, t.GetCongestionDelay())
 }
 
-// measureLoadJitter keeps a move that only carries the jitter along from repeating. If the jitter ends with the node's
-// work, the node later tolerates as much as its queues explained, or as a replica gained. One that outlasts the work is a fault.
+// lacksCPUTime compares with the worst replica, because that may be the only one with work.
+func (t *Tracker) lacksCPUTime() bool {
+	var highestReport time.Duration
+	for p := range t.iteratePeers() {
+		if p.replicaCount.Load() > 0 && p.lag.report != nil {
+			highestReport = max(highestReport, p.lag.jitter.reported)
+		}
+	}
+	return t.lag.jitter.cpuWaits.median > minJitterMargin+shardLagMargin+t.config.ToleratedStall+lagFactor*highestReport
+}
+
+// measureLoadJitter keeps a move that only carries the jitter along from repeating. If the jitter ends with the node's work, the node
+// later tolerates as much as its queues explained, or as the replicas gained for all that time. One that outlasts the work is a fault.
 func (t *Tracker) measureLoadJitter(now time.Duration, isExcessive bool) {
 	d := &t.lag.jitter
-	if now-d.changedAt > reliefTime {
-		if isExcessive {
-			d.loadJitter = 0
-		}
+	elapsed := now - d.changedAt
+	if elapsed > reliefTime && isExcessive {
+		d.loadJitter, d.carriedJitter = 0, 0
+	}
+	if elapsed < carryTime || elapsed > carryCheckTime {
 		return
 	}
+	var highestGain time.Duration
 	for p := range t.iteratePeers() {
 		if p.replicaCount.Load() > 0 {
-			d.loadJitter = max(d.loadJitter, min(p.lag.jitter.reported-p.lag.jitter.reportedAtMove, d.upperQuartileAtMove))
+			highestGain = max(highestGain, p.lag.jitter.reported-p.lag.jitter.reportedAtMove)
 		}
 	}
+	d.carriedJitter = min(d.carriedJitter, highestGain)
 }
 
 // getReportedJitter falls back to the peak lag, which is higher, for a release that reports no jitter.

@@ -27,6 +27,8 @@ type Host struct {
 	SyncDelay time.Duration
 	// FixedSyncDelay is added to each sync without variation.
 	FixedSyncDelay time.Duration
+	// BusyThreadPreemption is what the node measures if it tests whether a busy thread gets CPU time.
+	BusyThreadPreemption time.Duration
 	// BackgroundDelay is added to each background task, such as an import or a flush.
 	BackgroundDelay time.Duration
 	// BackgroundResultDelay is the time from the work of such a task until its loop learns of the result.

@@ -5,3 +5,6 @@ import "time"
 // StallShard keeps one shard loop of the running node from running for duration,
 // while its other loops continue.
 func (h *Host) StallShard(index int, duration time.Duration) { h.process.stallLoop(index, duration) }
+
+// BusyWait implements node.BusyWaiter. Like all work, it takes no virtual time.
+func (p *process) BusyWait(time.Duration) time.Duration { return p.host.BusyThreadPreemption }

@@ -1,12 +1,10 @@
 package hazards
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -87,6 +85,7 @@ func TestStarvedNodeThatIsPromptWhileIdleRegainsNoLease(t *testing.T) {
 	s := startSlowScript(t)
 	starved, _, _ := s.getInitialMembers(bob)
 	leaseholder, returnCount := starved, 0
+	starved.BusyThreadPreemption = stallTime
 	s.repeatUntilHealed(0, stallTime+runTime, func() {
 		if leaseholder == starved {
 			starved.StallShard(0, stallTime)
@@ -99,11 +98,12 @@ func TestStarvedNodeThatIsPromptWhileIdleRegainsNoLease(t *testing.T) {
 		}
 	}
 	s.requireEvent("jitter_detected")
-	var violation error
-	if returnCount > 0 {
-		violation = fmt.Errorf("return_count=%d of the lease to the starved node, expected 0", returnCount)
-	}
-	testcheck.ExpectFailure(t, "A node that lacks CPU time regains its leases while it is idle", violation)
+	requireEqual(s.script, "return_count", returnCount, 0)
+
+	s.healFaults()
+	starved.BusyThreadPreemption = 0
+	s.runFor(2 * stepTimeout)
+	s.waitUntil("the lease returns", func() bool { return s.awaitLeaseholder(bob).Host == starved })
 }
 
 func TestJitterThatFollowsTheLeaseStopsMovingIt(t *testing.T) {
@@ -156,11 +156,9 @@ func TestBriefJitterOfAPeerDoesNotHideALaterFault(t *testing.T) {
 	leader := s.overlapJitterOfAPeer(15*time.Millisecond, 40*time.Millisecond)
 	s.pauseRandomly(leader, 15*time.Millisecond, isAlwaysActive)
 	s.runFor(5 * jitterReactionTime)
-	var violation error
 	if s.awaitLeaseholder(bob).Host == leader {
-		violation = fmt.Errorf("node_id=%d has kept its lease through %v of pauses", leader.GetID(), 5*jitterReactionTime)
+		t.Errorf("node_id=%d has kept its lease through %v of pauses", leader.GetID(), 5*jitterReactionTime)
 	}
-	testcheck.ExpectFailure(t, "Brief jitter of a peer can hide a node's jitter for ten minutes", violation)
 }
 
 func TestJitterOfAllReplicasMovesNoLease(t *testing.T) {
