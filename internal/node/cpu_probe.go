@@ -5,9 +5,8 @@ import (
 	"time"
 )
 
-// A kernel runs a light thread at once, also beside busy processes. A node that has given up its leases for lack
-// of CPU time would therefore look healthy. So while it has jitter, its first shard uses CPU time as a leader does,
-// about a tenth of a core. The slices are short, because the shard handles its events only between them.
+// A CPU probe keeps the first shard busy for longer than a kernel's time slice. Its own slices are short,
+// because the shard handles its events only between them.
 const (
 	cpuProbeSlice      = 250 * time.Microsecond
 	cpuProbeSliceCount = 20
@@ -26,14 +25,14 @@ type cpuProbe struct {
 	longestPreemption atomic.Int64
 }
 
-// sampleCPUWait returns the result of the latest probe, and starts the next one if the node has jitter.
-func (c *controlLoop) sampleCPUWait() time.Duration {
-	probe := &c.lagSampler.cpuProbe
+// advanceCPUTrial reports the latest probe, and starts the next one.
+func (c *controlLoop) advanceCPUTrial() {
+	probe, tracker := &c.lagSampler.cpuProbe, c.node.liveness
+	tracker.ObserveCPUProbe(c.context.Now, time.Duration(probe.longestPreemption.Swap(0)))
 	waiter, canProbe := c.node.environment.(BusyWaiter)
-	if canProbe && c.node.liveness.HasJitter() && probe.isRunning.CompareAndSwap(false, true) {
+	if canProbe && tracker.IsInCPUTrial(c.context.Now) && probe.isRunning.CompareAndSwap(false, true) {
 		probe.postSlice(c.node.shards[0], waiter, cpuProbeSliceCount, 0)
 	}
-	return time.Duration(probe.longestPreemption.Swap(0))
 }
 
 func (p *cpuProbe) postSlice(s *shard, waiter BusyWaiter, remainingCount int, longestPreemption time.Duration) {

@@ -129,7 +129,7 @@ func (c *controlLoop) sampleJitter(wakeDelay time.Duration) {
 	for index := range c.node.shards {
 		shardLag = max(shardLag, c.lagSampler.shardProbes[index].measureLag(c.context.Now))
 	}
-	c.node.liveness.ObserveCPUWait(c.sampleCPUWait())
+	c.advanceCPUTrial()
 	switch hasChanged, jitter := c.node.liveness.ObserveLoopDelays(c.context.Now, wakeDelay, shardLag, c.node.getBusyLag()); {
 	case !hasChanged:
 	case c.node.liveness.HasJitter():

@@ -17,7 +17,7 @@ import (
 //  2. The node keeps the greatest input of each recent period. Its jitter is their median, which no single pause changes.
 //  3. It reports a higher quantile to its peers, so a delay that they share reaches their reports before its own median.
 //  4. While its jitter is far above the reports of its groups' better replicas, it is degraded, and gives up its leases and clients.
-//  5. Its shards are then light threads too. So it recovers only if a busy thread waits not much longer than its replicas' do.
+//  5. Its shards are then light threads too. So it recovers only after a test of a busy thread (cpu_trial.go).
 //
 // See journal/replication/jitter.md.
 
@@ -83,8 +83,8 @@ func (j *peerJitter) observeRoundTrip(roundTrip time.Duration) {
 // jitterDetector belongs to the control loop.
 type jitterDetector struct {
 	slownessDetector
-	wakeDelays, shardDelays, cpuWaits periodMaxima
-	wakePeriodEndAt, linkPeriodEndAt  time.Duration
+	wakeDelays, shardDelays          periodMaxima
+	wakePeriodEndAt, linkPeriodEndAt time.Duration
 	// linkMedian and linkUpperQuartile are those of the best link.
 	linkMedian, linkUpperQuartile time.Duration
 	// median is the node's jitter, and upperQuartile what it reports.
@@ -93,13 +93,12 @@ type jitterDetector struct {
 	loadJitter, loadJitterExpiry time.Duration
 	// carriedJitter is the most that the move can have carried to a replica, and linkUpperQuartileAtMove what the load can explain on the links.
 	carriedJitter, linkUpperQuartileAtMove time.Duration
+	// preemptedProbeCount covers the CPU trial in progress.
+	preemptedProbeCount int
 }
 
 // HasJitter reports whether this node's jitter makes it degraded. Any goroutine may call it.
 func (t *Tracker) HasJitter() bool { return t.lag.hasJitter.Load() }
-
-// ObserveCPUWait takes for how long a busy thread was preempted, or zero. It precedes ObserveLoopDelays.
-func (t *Tracker) ObserveCPUWait(wait time.Duration) { t.lag.jitter.cpuWaits.observeSample(wait) }
 
 // ObserveLoopDelays takes how late the control loop is for a lag sample, and the longest wait for a shard. It reports
 // whether HasJitter has changed. busyLag is as in ObserveLag.
@@ -119,7 +118,6 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 		d.wakePeriodEndAt = now + wakePeriod
 		d.wakeDelays.endPeriod()
 		d.shardDelays.endPeriod()
-		d.cpuWaits.endPeriod()
 	}
 	d.median = max(d.wakeDelays.median, d.linkMedian)
 	d.upperQuartile = max(d.wakeDelays.computeUpperQuartile(), d.shardDelays.computeUpperQuartile(), d.linkUpperQuartile)
@@ -133,15 +131,11 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 			limit = linkLimit
 		}
 	}
-	// The median already spans many samples, so a high one must not shorten the wait for the peers' reports.
-	sample := min(d.median, limit+1)
 	if d.isSlow {
-		if t.lacksCPUTime() {
-			sample = limit + 1
-		}
-		t.measureLoadJitter(now, sample > limit)
+		t.measureLoadJitter(now, d.median > limit)
 	}
-	if hasChanged = d.observeSample(now, sample, limit); !hasChanged {
+	// The median already spans many samples, so a high one must not shorten the wait for the peers' reports.
+	if hasChanged = d.observeSample(now, min(d.median, limit+1), limit); !hasChanged {
 		return false, d.median
 	}
 	if d.isSlow {
@@ -212,17 +206,6 @@ func (t *Tracker) computeJitterLimit(now, loadJitter time.Duration) time.Duratio
 	}
 	// In a congested cluster, a leader's backlog delays its own threads more than its followers'. A move would carry that along, and add to it.
 	return max(limit, t.GetCongestionDelay())
-}
-
-// lacksCPUTime compares with the worst replica, because that may be the only one with work.
-func (t *Tracker) lacksCPUTime() bool {
-	var highestReport time.Duration
-	for p := range t.iteratePeers() {
-		if p.replicaCount.Load() > 0 && p.lag.report != nil {
-			highestReport = max(highestReport, p.lag.jitter.reported)
-		}
-	}
-	return t.lag.jitter.cpuWaits.median > minJitterMargin+shardLagMargin+t.config.ToleratedStall+lagFactor*highestReport
 }
 
 // measureLoadJitter keeps a move that only carries the jitter along from repeating. If the jitter ends with the node's work, the node
