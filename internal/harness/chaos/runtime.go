@@ -9,8 +9,9 @@ import (
 // marks the whole history on every idle processor, and so stalls the cluster that it measures.
 const (
 	scenarioGCPercent = 300
-	// ballastBytesPerRate postpones the first collection for about 20 s of load.
-	ballastBytesPerRate, maxBallastBytes = 32 << 10, 2 << 30
+	// A request allocates about 6.3 KB, so ballastBytesPerRate postpones the first collection for 25 s of load.
+	// That covers a coordinator crash of the default duration, with the stranding and the healing.
+	ballastBytesPerRate, maxBallastBytes = 52 << 10, 3 << 30
 	minProcessorCount, ratePerProcessor  = 4, 6000
 )
 
