@@ -8,8 +8,8 @@ import "time"
 const (
 	// cpuTrialTime is too short for the probes to raise the node's own median jitter.
 	cpuTrialTime = 3 * wakePeriod
-	// The trial fails with this many probes that were preempted for too long.
-	maxPreemptedProbeCount = 5
+	// The trial fails with this many probes that were preempted for too long. A starved node finishes only a few.
+	maxPreemptedProbeCount = 3
 )
 
 // IsInCPUTrial reports whether the node must pass the results of CPU probes to ObserveCPUProbe.

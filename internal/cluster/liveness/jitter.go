@@ -122,7 +122,8 @@ func (t *Tracker) ObserveLoopDelays(now, wakeDelay, shardLag, busyLag time.Durat
 	d.median = max(d.wakeDelays.median, d.linkMedian)
 	d.upperQuartile = max(d.wakeDelays.computeUpperQuartile(), d.shardDelays.computeUpperQuartile(), d.linkUpperQuartile)
 	// A coordinator's load would pass to a node outside its groups, where measureLoadJitter cannot see it.
-	if t.leaderCount.Load() > 0 || d.isSlow || t.lag.isSlow {
+	// In a congested cluster, a leader's shards lag because of their backlog. A move would carry that along, and add to it.
+	if d.isSlow || t.lag.isSlow || (t.leaderCount.Load() > 0 && d.shardDelays.median > t.GetCongestionDelay()) {
 		d.median = max(d.median, d.shardDelays.median)
 	}
 	limit := t.computeJitterLimit(now, d.loadJitter)
@@ -204,8 +205,7 @@ func (t *Tracker) computeJitterLimit(now, loadJitter time.Duration) time.Duratio
 	if d.isSlow {
 		return limit * recoveryPercent / 100
 	}
-	// In a congested cluster, a leader's backlog delays its own threads more than its followers'. A move would carry that along, and add to it.
-	return max(limit, t.GetCongestionDelay())
+	return max(limit, t.GetCongestionDelay()/queuesPerRequest)
 }
 
 // measureLoadJitter keeps a move that only carries the jitter along from repeating. If the jitter ends with the node's work, the node
