@@ -47,6 +47,7 @@ The [design decisions](../README.md) have their own index.
 - [A limited scan for update followed a moving first row](transactions/limited-scan-for-update-follows-a-moving-head.md)
 - [A scan with a limit took a page for each own deletion](transactions/limited-scan-takes-a-page-per-own-delete.md)
 - [Narrow scans for update starved a wide one](transactions/narrow-scans-starve-a-wide-scan-for-update.md)
+- [One expired read made a draining queue reject every commit](transactions/expired-read-counts-as-overload.md)
 - [One locked key stalled all other keys of a coordinator](transactions/one-locked-key-blocks-unrelated-keys.md)
 - [One follower's slow disk failed transactions of 500 writes](transactions/one-slow-disk-stalls-500-write-transactions.md)
 - [One write kept all reservations of a dead coordinator's transaction](transactions/one-write-keeps-a-stale-transactions-reservations.md)
@@ -104,6 +105,8 @@ The [design decisions](../README.md) have their own index.
 ## Replication
 
 - [A crash could lose half of a copy's progress](replication/crash-loses-half-of-a-copy.md)
+- [Lease moves sustained the backlog of a stall](replication/lease-moves-sustain-a-backlog.md)
+- [A node that lacked CPU time regained its leases while it was idle](replication/starved-node-regains-its-leases.md)
 - [A distant leader held promises without a lease](replication/distant-leader-holds-promises-without-a-lease.md)
 - [An election timed out before its round trip](replication/election-times-out-before-its-round-trip.md)
 - [A leaseholder that is frozen with its clock served stale reads](replication/frozen-leaseholder-serves-stale-reads.md)

@@ -63,7 +63,52 @@ The second pair hardly differs, so the other work may explain the first. In a mo
 The generator has 5 processors at 50,000/s, which serve about 86,000/s with a backlog. 8a20a2b3 gave it 8 while it had one. Nine nodes on 250 MiB/s then had a p99 of 150 and 166 ms, against 120 and 172 without it,
 and ratios of 2.7 and 1.17 against 1.37 and 1.04. The next commit removes it.
 
+## The collapse
+
+`stall=1200` on 60 nodes collapsed in 1 of 9 runs of v0.2.0, with 176,948 failed transfers, and in 1 of 9 of v0.1.1, with 246,852. Both hosts stole CPU time. Six of v0.2.0's later runs had
+ratios of 1.14, 1.21, 1.07, 1.07 and 1.07, and one run with 13 lease moves and a p99 of 1,801 ms.
+
+**Reproduction.** Eighteen nodes on 8 cores peak at 33,000 transfers/s, and got 23,000. A throwaway patch logged each process's CPU time, events, windows and queues twice per second, and the last 18 samples of each
+node that declared itself slow. A backlog did not raise the cost of a transfer: the cluster drained it at its peak rate, unless a lease moved. In one second after a stall, with elections in progress,
+it committed 5,170 transfers beside 2.5 idle cores. The moves came from the backlog itself, [in three ways](../bugs/replication/lease-moves-sustain-a-backlog.md).
+A [false overload](../bugs/transactions/expired-read-counts-as-overload.md) then rejected requests that had time left.
+
+The runs alternated, without PGO, on a machine with other work. The second build has all four fixes, with the first version of the jitter limit. They were measured apart only in virtual time.
+
+| Trigger | Build | Failed transfers | Leaders elected | Last failure after the trigger, s | p50 of the first second; of the last, ms |
+|---|---|---|---|---|---|
+| Three stalls of 1.2 s | v0.2.0 | 67,820; 46,253; 0 | 51, 17, 0 | 4, 4, none | 12, 23, 13; 58, 18, 17 |
+| | Fixed | 0 | 0 | None | 14, 18, 18; 31, 30, 12 |
+| All nodes pause for 3 s | v0.2.0 | 36,949; 23,998; 42,733 | 38, 8, 40 | 3, 3, 6 | 20, 15, 14; 22, 15, 61 |
+| | Fixed | 21,493; 11,132; 32,032 | 0, 5, 17 | 3, 0, 3 | 15, 10, 26; 14, 12, 22 |
+| Three times the load for 3 s | v0.2.0 | 36,143; 58,116; 61,964 | 39, 77, 36 | 4, **15**, 7 | 13, 16, 16; 20, **1,401**, 83 |
+| | Fixed | 62,424; 51,661; 61,284 | 12, 0, 0 | 5, 3, 4 | 15, 23, 38; 27, 86, 126 |
+
+The last second is 11 s after the stalls, 17 s after the pause and 16 s after the burst. The bold run is the collapse: its median kept rising, with eight nodes reporting jitter.
+After the burst, two runs of the fixed build missed twice their first median. They moved no lease and their medians had already risen before the burst, so other work is the probable cause, which was not traced.
+A burst of twice the peak must fail requests, and a pause of 3 s leaves too little of a timeout of 5 s for its backlog.
+
+Sixty nodes at 50,000/s ran on a quiet machine, with PGO. No run of either build failed a transfer there.
+
+| Run | Build | p99, ms | Ratio to the syncs | Leaders elected | Stolen cores |
+|---|---|---|---|---|---|
+| `stall=1200` | v0.2.0 | 1,888; 1,316; 1,713 | 257; 1.21; 1,670 | 15, 12, 18 | 0.8, 0.1, 0 |
+| | Fixed | 1,281; 1,278; 1,292 | 1.09; 1.08; 1.10 | 0 | 0.1, 0, 0 |
+| The same beside processes that take 12% of each core | v0.2.0 | 2,288; 1,412; 1,508 | | 12, 12, 12 | 0.5, 0, 0.2 |
+| | Fixed, first version | 1,907; 1,780; 1,513 | | 0 | 0.3, 0.3, 0 |
+
+A transfer took 425 to 441 µs of CPU time before, and 437 to 440 after. The original collapse left no logs, so these are the causes of its reproductions. Its 84 elections and 33 leaders fit them.
+
+| Suspect | Result |
+|---|---|
+| Repeated calls and recoveries | Up to 11,000 calls/s beside 250,000 others, and they ended with the backlog |
+| The nodes' garbage collection | None ran in the reproductions on 18 nodes |
+| The client's scan of overdue calls | It runs only for a slow or degraded node, so it follows the false reports. It was not measured |
+| Background verification | It continues during a backlog, and took 7% of the nodes' CPU time in a stall. It does not grow with the backlog, and is unchanged |
+
 ## What stands in the way
+
+This section describes the state before the fixes of the collapse.
 
 **Sixty nodes miss the target ratio of 1.3.** These are single runs of 2e6a1f9c at 50,000 transfers/s on a quiet machine, with faults for 8 s. No earlier version has a valid run to compare with:
 all had a starved generator (see the last wrong guess), or a machine that lacked many of its cores.

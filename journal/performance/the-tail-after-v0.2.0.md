@@ -41,7 +41,7 @@ The new build's three runs, in ms. The script omits stages below 0.15 ms.
 | The shared disk | On 60 nodes, syncs are 49, 83 and 66% of the p99. They alone exceed the target of about 23 ms in every run. The run with 170 ms had no second above 119 ms before its last 10 s |
 | The cores | A transfer takes 459 to 468 µs of CPU time, against 455 and 458 before, or 23 of 32 cores. The p50 of 17 to 22 ms is already near the p99's target |
 | The bytes | They fell by 13 to 16%. [The rest](../storage/disk-traffic-of-60-nodes.md#what-stands-in-the-way) needs fewer syncs |
-| A collapse after a shared stall | One run failed 176,948 transfers, and had a p99 of 5 s from its fourth second to its end. It started 84 elections, elected 33 leaders and shed 44,964 requests. The two other runs elected none. Its logs were not kept, and the cause is unknown |
+| A collapse after a shared stall | One run failed 176,948 transfers, and had a p99 of 5 s from its fourth second to its end. It started 84 elections, elected 33 leaders and shed 44,964 requests. The two other runs elected none. v0.1.1 later collapsed too, and [the cause was found](shared-stalls.md#the-collapse) |
 
 A skeleton's run of 10 s samples the disk at another time than the run before it, and more briefly. A fairer bound would run as long.
 

@@ -85,12 +85,12 @@ The first cell includes the end of a late detection: slices of 5 ms are close to
 ## Costs and limits
 
 - Detection takes 2 to 4 s, and a shorter fault moves nothing.
-- **A starved node can look healthy once it is idle,** because its shards are then light threads too. The node beside 20 busy processes got its leases back twice in 40 s, for about 3 s each, and only the doubling
-  of the degraded state's duration spaces those returns. A recovery at 50% of the limit instead of 75% changed nothing. Telling it apart needs a probe that uses CPU time. A node that keeps pausing stays degraded.
+- **A starved node can look healthy once it is idle,** because its shards are then light threads too. The node beside 20 busy processes got its leases back twice in 40 s, for about 3 s each.
+  A recovery at 50% of the limit instead of 75% changed nothing. It now [tests a busy thread](../bugs/replication/starved-node-regains-its-leases.md) before it recovers.
+- **A leader's own backlog counted as jitter,** and the moves [sustained that backlog](../bugs/replication/lease-moves-sustain-a-backlog.md). The congestion delay now raises the limit.
 - On 60 noisy machines, one triple moved its leases four times in 7 s. The logs show no defect of the backoff: two of its nodes each had their first episode, which began within 50 ms
   of each other. They recovered after 5.2 and 9.2 s, and the leases presumably followed each change. A third episode of 18 s elsewhere recurred after 6 s.
-- **An unrelated pause of a replica during the trial move counts as the node's load,** if the node's own jitter ends at the same time. It then tolerates such jitter for 10 minutes.
-  The tolerance is [bounded by the jitter that the node had](../bugs/replication/peer-jitter-counts-as-load.md).
+- Unrelated jitter of a replica counts as the node's load [only if it covers the whole trial move](../bugs/replication/peer-jitter-counts-as-load.md), and the node's own jitter ends at the same time.
 - A node near the limit can give up and regain its leases several times a minute, if each recovery lasts longer than 15 s. Beside 1, 2 and 12 busy processes, the second node did so twice in 40 s.
 - A get whose local follower pauses is repeated with the leader's own confirmation, which takes up to three round trips instead of one. A relay is chosen by its response, not by its jitter. Neither was measured.
 - If both other replicas pause, a healthy node's best link varies as much as the better of them. It is then not preferred to that one, and each of its commits would wait for one of them anyway.

@@ -36,3 +36,23 @@ crash, and the slowest reads then already take 120 to 360 ms.
 
 Two earlier runs, without the generator's change and with 1 to 3 cores stolen by the host, were saturated before the crash, and failed 182,779 and 220,025 requests.
 So this scenario needs the whole machine.
+
+## A run of 10 s
+
+The documented run is again the one of the default duration. A trace per second showed that the crash no longer sets the longest read: the readers of the stranded keys wait for 0.2 to 0.4 s.
+The longest requests came 16 s into the load, during the healing. There the commits fell by 10 to 40% for one second, the nodes' windows were at their idle size, and the generator took one or two more cores.
+On 15 nodes, `GODEBUG=gctrace=1` showed its first collection at that time. The ballast was meant to last for 20 s, and a run of 4 s had ended before.
+
+The generator's stall counts as the latency of its requests, and its interactive transactions hold their locks meanwhile. In v0.2.0's detector, the burst after it also counted as jitter.
+Two changes followed: [the detector's](../bugs/replication/lease-moves-sustain-a-backlog.md), and a ballast for 25 s. The requests, their arrivals and the checks are unchanged.
+
+These are all runs on a quiet machine of 32 cores, with PGO. The first two rows alternated and had the trace, and so did the last two without it.
+
+| Build | Longest read, ms | Longest write, ms | Failed requests | Stolen cores |
+|---|---|---|---|---|
+| 51c4b614 | **1,199**, 689, 572 | 2,777, 1,810, 1,036 | 0 | 1.0, 0.1, 0.1 |
+| The detector's fix, first version | 642, 580, 752 | 1,611, 1,255, 2,152 | 0 | 0.1, 0.1, 0 |
+| The same, some commits later | **2,510, 1,564**, 583, 757, 624 | 5,002, 3,150, 1,492, 1,630, 1,491 | **2**, 0, 0, 0, 0 | 2.2, 0.1, 0, 0.2, 0 |
+| With the larger ballast | 372, 459, 365, 280, 257 | 1,002, 1,129, 1,076, 666, 657 | 0 | 0.1, 0.1, 0.2, 0, 0 |
+
+**So the scenario passes because of the generator's change.** The two failed runs had no trace. The first failed request began at 16.9 s, the time of the collection, and was refused by the queue of conflicting transactions.
