@@ -147,6 +147,9 @@ func (f *changeFeed) readStream(ctx context.Context, config *Config, connection 
 		} else if err != nil {
 			return convertStreamError(ctx, err)
 		}
+		if batch.progress.ResolvedTimestamp == 0 {
+			return errMalformedResponse
+		}
 		silenceTimer.Stop() // The caller may take any time.
 		if !f.yieldBatch(&batch) {
 			return nil

@@ -245,7 +245,7 @@ func respondWithSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Respon
 	case *parakvv1.Request_Get:
 		return &parakvv1.Response{Body: &parakvv1.Response_Get{Get: respondToGet(body.Get)}}
 	case *parakvv1.Request_Scan:
-		return &parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: &parakvv1.ScanResponse{ReadTimestamp: body.Scan.ReadTimestamp}}}
+		return &parakvv1.Response{Body: &parakvv1.Response_Scan{Scan: &parakvv1.ScanResponse{ReadTimestamp: cmp.Or(body.Scan.ReadTimestamp, fakeCommitTimestamp)}}}
 	case *parakvv1.Request_OpenSnapshot:
 		return &parakvv1.Response{Body: &parakvv1.Response_OpenSnapshot{OpenSnapshot: &parakvv1.OpenSnapshotResponse{ReadTimestamp: fakeCommitTimestamp}}}
 	case *parakvv1.Request_GetOutcome:
@@ -256,7 +256,7 @@ func respondWithSuccess(_ *fakeNode, request *parakvv1.Request) *parakvv1.Respon
 	case *parakvv1.TransactionStep_Get:
 		step.Result = &parakvv1.TransactionStepResponse_Get{Get: respondToGet(action.Get)}
 	case *parakvv1.TransactionStep_Scan:
-		step.Result = &parakvv1.TransactionStepResponse_Scan{Scan: &parakvv1.ScanResponse{}}
+		step.Result = &parakvv1.TransactionStepResponse_Scan{Scan: &parakvv1.ScanResponse{ReadTimestamp: fakeCommitTimestamp}}
 	case *parakvv1.TransactionStep_Commit:
 		step.Result = &parakvv1.TransactionStepResponse_Commit{Commit: commit}
 	}

@@ -74,6 +74,9 @@ func convertOutcome(reply *parakvv1.GetOutcomeResponse) (OutcomeResult, error) {
 	var result OutcomeResult
 	switch reply.GetOutcome() {
 	case parakvv1.Outcome_OUTCOME_COMMITTED:
+		if reply.CommitTimestamp == 0 {
+			return OutcomeResult{}, errMalformedResponse
+		}
 		result = OutcomeResult{Outcome: OutcomeCommitted, CommitTimestamp: Timestamp(reply.CommitTimestamp)}
 	case parakvv1.Outcome_OUTCOME_ABORTED:
 		result.Outcome = OutcomeAborted
@@ -107,7 +110,7 @@ func (c sentCommit) estimatePriority() uint64 {
 // concludeCommit turns the response to a commit, or the lack of one, into success,
 // a definite error or an *AmbiguousCommitError.
 func (db *DB) concludeCommit(ctx context.Context, commit sentCommit, response *parakvv1.CommitResponse, err error, listWrittenKeys func() []string) (CommitResult, error) {
-	if err == nil && response == nil {
+	if err == nil && response.GetCommitTimestamp() == 0 {
 		err = errMalformedResponse
 	}
 	timestamp := Timestamp(response.GetCommitTimestamp())

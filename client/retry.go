@@ -235,7 +235,10 @@ func (db *DB) sendIdempotent(ctx context.Context, state attemptState, request *p
 		}
 		request.TimeoutMicroseconds = countMicrosecondsUntil(deadline)
 		response, err = connection.roundTrip(ctx, request)
-		return err
+		if err != nil {
+			return err
+		}
+		return checkReadResponse(request, response)
 	})
 	return response, err
 }

@@ -48,7 +48,7 @@ func buildScanRequest(span Span, options ScanOptions) (*parakvv1.ScanRequest, er
 }
 
 func convertScanResponse(response *parakvv1.ScanResponse) (Page, error) {
-	if response == nil {
+	if response.GetReadTimestamp() == 0 {
 		return Page{}, errMalformedResponse
 	}
 	return Page{Rows: convertRows(response.Rows), ReadTimestamp: Timestamp(response.ReadTimestamp), NextPageToken: response.NextPageToken}, nil

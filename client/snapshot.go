@@ -51,9 +51,6 @@ func (db *DB) OpenSnapshot(ctx context.Context, spans []Span) (*Snapshot, error)
 		return nil, err
 	}
 	timestamp := Timestamp(response.GetOpenSnapshot().GetReadTimestamp())
-	if timestamp == 0 {
-		return nil, errMalformedResponse
-	}
 	return &Snapshot{db: db, timestamp: timestamp, spans: spans}, nil
 }
 

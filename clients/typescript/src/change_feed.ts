@@ -5,6 +5,7 @@ import { type Change, ChangeFeedService, type DeletionCause, ReadChangesRequest,
 import { CallLimits, type NodeConnection } from "./node_connection";
 import type { NodePool } from "./node_pool";
 import { type Bytes, encodeBytes } from "./requests";
+import { findResponseError } from "./responses";
 
 const resumeDelayMilliseconds = 100;
 /** Three times the interval at which a node promises a response. */
@@ -72,6 +73,8 @@ async function* readStream(node: NodeConnection, request: ReadChangesRequest, li
   let changes: Change[] = [];
   try {
     for await (const response of stream as AsyncIterable<ReadChangesResponse>) {
+      const error = findResponseError(ChangeFeedService.readChanges.path, request, response);
+      if (error) throw error;
       // The consumer may take any time.
       clearTimeout(timer);
       for (const transaction of response.transactions) {
@@ -84,7 +87,7 @@ async function* readStream(node: NodeConnection, request: ReadChangesRequest, li
       timer = startTimer();
     }
   } catch (error) {
-    throw convertError(error as ServiceError);
+    throw error instanceof RequestError ? error : convertError(error as ServiceError);
   } finally {
     clearTimeout(timer);
     stream.cancel();

@@ -3,6 +3,7 @@ import { checkMessageSize, convertError, maxMessageBytes, TransportError } from 
 import { type GetClusterResponse, KeyValueService } from "./generated/parakv/v1/key_value";
 import { HealthRequest, HealthResponse, ServingStatus } from "./generated/parakv/v1/standard_messages";
 import type { CredentialsFactory } from "./tls";
+import { findResponseError } from "./responses";
 import { RetryLocks } from "./retry_locks";
 import { TransactionIdSource } from "./transaction_id";
 
@@ -103,7 +104,7 @@ export class NodeConnection {
       const message = limits.encodeRequest(method, request);
       this.startCall(limits, (deadline) =>
         this.channel.makeUnaryRequest(method.path, (bytes: Buffer) => bytes, method.responseDeserialize, message, this.binding.metadata, { deadline }, (error, response) => {
-          const failure = error && convertError(error);
+          const failure = error ? convertError(error) : findResponseError(method.path, request, response);
           // Only a gRPC proxy answers later calls while the probe waits, and then one of its nodes is silent.
           if (probeCount < this.probeCount && !(failure instanceof TransportError)) this.silenceMilliseconds = 0;
           if (failure) reject(failure);
@@ -113,7 +114,7 @@ export class NodeConnection {
     });
   }
 
-  /** Its messages come from limits.encodeRequest. */
+  /** Its messages come from limits.encodeRequest, and its responses need findResponseError. */
   openStream<Response>(method: Method<never, Response>, limits: CallLimits): ClientDuplexStream<Buffer, Response> {
     return this.startCall(limits, (deadline) => this.channel.makeBidiStreamRequest(method.path, (bytes: Buffer) => bytes, method.responseDeserialize, this.binding.metadata, { deadline }));
   }

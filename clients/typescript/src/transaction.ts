@@ -14,6 +14,7 @@ import {
 } from "./generated/parakv/v1/key_value";
 import type { CallLimits, NodeConnection } from "./node_connection";
 import { type Bytes, copyOperations, encodeBytes, type ScanOptions, scanPages } from "./requests";
+import { findResponseError } from "./responses";
 
 const lateStepMessage = "the transaction was used after its callback returned";
 
@@ -34,7 +35,7 @@ export class TransactionStream implements Transaction {
   /** The value of performance.now() by which the deadline in the transaction's ID has passed. */
   idDeadline = 0;
   private stream?: ClientDuplexStream<Buffer, TransactionStepResponse>;
-  private readonly pendingSteps: { resolve: (response: TransactionStepResponse) => void; reject: (error: Error) => void }[] = [];
+  private readonly pendingSteps: { step: TransactionStep; resolve: (response: TransactionStepResponse) => void; reject: (error: Error) => void }[] = [];
   /** The steps that wait for the stream. */
   private readonly unsentMessages: Buffer[] = [];
   private firstResponse?: Promise<TransactionStepResponse>;
@@ -119,7 +120,7 @@ export class TransactionStream implements Transaction {
     const stream = this.node.openStream(KeyValueService.transact, this.limits);
     // The node counts the timeout from the stream's arrival, which precedes its first response.
     stream.once("data", () => (this.idDeadline = performance.now() + remainingMilliseconds));
-    stream.on("data", (response: TransactionStepResponse) => this.pendingSteps.shift()?.resolve(response));
+    stream.on("data", (response: TransactionStepResponse) => this.finishStep(response));
     stream.on("error", (error: ServiceError) => this.failSteps(convertError(error)));
     stream.on("end", () => this.failSteps(new TransportError("the Transact stream ended without a response")));
     return stream;
@@ -131,7 +132,7 @@ export class TransactionStream implements Transaction {
     const begin = this.stepCount === 1 ? { options: this.options } : undefined;
     const step = TransactionStep.create({ ...fields, begin, stepNumber: this.stepCount, operations: this.operations.slice(this.sentOperationCount) });
     this.sentOperationCount = this.operations.length;
-    const response = new Promise<TransactionStepResponse>((resolve, reject) => this.pendingSteps.push({ resolve, reject }));
+    const response = new Promise<TransactionStepResponse>((resolve, reject) => this.pendingSteps.push({ step, resolve, reject }));
     this.firstResponse ??= response;
     try {
       const message = this.limits.encodeRequest(KeyValueService.transact, step);
@@ -142,6 +143,13 @@ export class TransactionStream implements Transaction {
       this.failSteps(error as Error);
     }
     return response;
+  }
+
+  private finishStep(response: TransactionStepResponse): void {
+    if (this.pendingSteps.length === 0) return;
+    const error = findResponseError(KeyValueService.transact.path, this.pendingSteps[0].step, response);
+    if (error) this.failSteps(error);
+    else this.pendingSteps.shift()?.resolve(response);
   }
 
   private failSteps(error: Error): void {

@@ -10,6 +10,7 @@ from parakv._call_limits import CallLimits
 from parakv._errors import RETRYABLE_ERRORS
 from parakv._node_connection import NodeConnection
 from parakv._node_pool import NodePool
+from parakv._responses import check_response
 from parakv.v1 import change_feed_pb2 as api
 
 _RESUME_DELAY_SECONDS = 0.1
@@ -67,6 +68,7 @@ def _read_stream(
     changes: list[api.Change] = []
     with closing(node.call_stream(path, requests, api.ReadChangesResponse, limits, timeout_seconds)) as responses:
         for response in responses:
+            check_response(request, response, limits)
             for transaction in response.transactions:
                 changes.extend(transaction.changes)
                 if not transaction.is_partial:

@@ -23,10 +23,11 @@ from parakv._errors import (
     TransportError,
     UnavailableError,
 )
-from parakv._node_connection import SERVICE_PATH, NodeConnection, Response
+from parakv._node_connection import SERVICE_PATH, NodeConnection
 from parakv._node_pool import NodePool
 from parakv._outcome import MAX_OVERRUN_SECONDS, query_outcome, wait_for_outcome
 from parakv._requests import Bytes, copy_operations, encode_keys, encode_span, scan_pages
+from parakv._responses import Response
 from parakv._tls import TlsIdentity
 from parakv._transaction import Transaction, TransactionStream
 from parakv.v1 import key_value_pb2 as api

@@ -3,13 +3,13 @@
 import math
 from collections.abc import Callable, Generator, Iterator
 from queue import Empty, SimpleQueue
-from typing import TypeVar
 
 from google.protobuf.message import DecodeError, Message
 
 from parakv._call_limits import SILENCE_TIMEOUT_SECONDS, CallLimits
 from parakv._channel import Call, Channel, Result
 from parakv._errors import RequestError, TransportError, convert_status
+from parakv._responses import Response, check_response, decode_response
 from parakv._transaction_id import TransactionIdSource
 from parakv._worker import TICK_SECONDS, Worker
 from parakv.v1 import key_value_pb2 as api
@@ -18,7 +18,6 @@ from parakv.v1.standard_messages_pb2 import SERVING_STATUS_SERVING, HealthReques
 SERVICE_PATH = "/parakv.v1.KeyValue/"
 _CLUSTER_ID_KEY = "parakv-cluster-id"
 
-Response = TypeVar("Response", bound=Message)
 Metadata = dict[str, str]
 
 
@@ -54,7 +53,9 @@ class NodeConnection:
         call = Call(path, limits.encode_request(request), limits, handle_result)
         try:
             self._submit_call(call)
-            return response_class.FromString(self._wait_for_response(results, limits) or b"")
+            response = decode_response(response_class, self._wait_for_response(results, limits) or b"", limits)
+            check_response(request, response, limits)
+            return response
         except BaseException:
             self._submit_cancellation(call)
             raise
@@ -67,7 +68,7 @@ class NodeConnection:
         limits: CallLimits,
         response_timeout_seconds: float = math.inf,
     ) -> Generator[Response, None, None]:
-        """Yield the responses. The call starts at the first next(), and close() cancels it."""
+        """Yield the unchecked responses. The call starts at the first next(), and close() cancels it."""
         results: SimpleQueue[Result] = SimpleQueue()
         call = Call(path, requests, limits, results.put)
         try:
@@ -77,7 +78,7 @@ class NodeConnection:
                 data = self._wait_for_response(results, limits, response_timeout_seconds)
                 if data is None:
                     return
-                yield response_class.FromString(data)
+                yield decode_response(response_class, data, limits)
         finally:
             self._submit_cancellation(call)
 
@@ -175,7 +176,10 @@ class NodeConnection:
         self._start_probe("/grpc.health.v1.Health/Check", request, self._handle_health)
 
     def _handle_cluster(self, data: bytes) -> None:
-        self._observe_cluster(api.GetClusterResponse.FromString(data), CallLimits(math.inf))
+        limits = CallLimits(math.inf)
+        cluster = decode_response(api.GetClusterResponse, data, limits)
+        check_response(api.GetClusterRequest(), cluster, limits)
+        self._observe_cluster(cluster, limits)
         self._start_health_check()
 
     def _handle_health(self, data: bytes) -> None:

@@ -11,6 +11,7 @@ from parakv._call_limits import CallLimits
 from parakv._errors import convert_status
 from parakv._node_connection import SERVICE_PATH, NodeConnection
 from parakv._requests import Bytes, copy_operations, encode_keys, encode_span, scan_pages
+from parakv._responses import check_response
 from parakv.v1 import key_value_pb2 as api
 
 
@@ -129,6 +130,7 @@ class TransactionStream:
         response = next(self._responses, None)
         if response is None:
             raise self._limits.set_origin(convert_status("UNAVAILABLE", "the Transact stream ended without a response"))
+        check_response(step, response, self._limits)
         if not self._transaction_id:
             self._transaction_id = response.transaction_id
             # The node counts the timeout from the stream's arrival, which precedes its first response.
