@@ -11,6 +11,11 @@ export const tickMilliseconds = 100;
 export const silenceTimeoutMilliseconds = 750;
 /** A probe waits behind an upload, for which this allows 10 s per MiB. */
 const uploadMillisecondsPerByte = 10_000 / (1 << 20);
+/** HAProxy permits 100 streams per connection, and nginx 128. The gRPC library would queue further calls, and the probe. */
+const maxCallCount = 90;
+/** Together, they carry as many calls as a node permits on one connection. */
+const maxOverflowConnectionCount = 45;
+const overflowIdleTimeoutMilliseconds = 5000;
 const clusterIdKey = "parakv-cluster-id";
 const channelOptions = {
   "grpc.enable_retries": 0,
@@ -89,16 +94,25 @@ export class NodeConnection {
   private silenceMilliseconds = 0;
   private certificateExpiryTime = Infinity;
   private isClosed = false;
+  /** Unlike !isServing, this is false before the first probe has ended or timed out. */
+  private hasFailed = false;
+  /** They take the calls above maxCallCount. Each has its own health, because a load balancer may give it another node. */
+  private overflowConnections: NodeConnection[] = [];
+  private isOverflow = false;
+  private idleMilliseconds = 0;
 
   constructor(
     readonly address: string,
     createCredentials: CredentialsFactory,
     private readonly binding: ClusterBinding,
+    private readonly openConnection: () => NodeConnection,
   ) {
     this.channel = new GrpcClient(address, createCredentials((expiryTime) => (this.certificateExpiryTime = expiryTime)), channelOptions);
   }
 
   callUnary<Request, Response>(method: Method<Request, Response>, request: Request, limits: CallLimits): Promise<Response> {
+    const connection = this.selectConnection(limits);
+    if (connection !== this) return connection.callUnary(method, request, limits);
     const { probeCount } = this;
     return new Promise((resolve, reject) => {
       const message = limits.encodeRequest(method, request);
@@ -116,7 +130,8 @@ export class NodeConnection {
 
   /** Its messages come from limits.encodeRequest, and its responses need findResponseError. */
   openStream<Response>(method: Method<never, Response>, limits: CallLimits): ClientDuplexStream<Buffer, Response> {
-    return this.startCall(limits, (deadline) => this.channel.makeBidiStreamRequest(method.path, (bytes: Buffer) => bytes, method.responseDeserialize, this.binding.metadata, { deadline }));
+    const connection = this.selectConnection(limits);
+    return connection.startCall(limits, (deadline) => connection.channel.makeBidiStreamRequest(method.path, (bytes: Buffer) => bytes, method.responseDeserialize, this.binding.metadata, { deadline }));
   }
 
   async getCluster(limits: CallLimits): Promise<GetClusterResponse> {
@@ -134,12 +149,13 @@ export class NodeConnection {
   /** Runs once per tick. Silence is counted in ticks, so that a stall of this process is not taken for the node's. */
   updateHealth(): void {
     if (Date.now() > this.certificateExpiryTime && !this.isClosed) this.close();
+    this.idleMilliseconds += tickMilliseconds;
     if (!this.probeLimits) {
       void this.runProbe();
       return;
     }
     this.silenceMilliseconds += tickMilliseconds;
-    if (this.silenceMilliseconds >= silenceTimeoutMilliseconds) this.isServing = false;
+    if (this.silenceMilliseconds >= silenceTimeoutMilliseconds) this.setServing(false);
   }
 
   /** Cancels each call whose limit, multiplied by timeoutFactor, the silence has reached. */
@@ -152,10 +168,9 @@ export class NodeConnection {
     }
   }
 
-  /** Reports whether a call other than the probe is in progress. */
-  hasCalls(): boolean {
-    for (const limits of this.limitsByCall.values()) if (limits !== this.probeLimits) return true;
-    return false;
+  /** Reports whether a call is in progress, or one has recently started on an overflow connection. */
+  isInUse(): boolean {
+    return this.hasCalls() || (this.isOverflow && !this.hasFailed && this.idleMilliseconds < overflowIdleTimeoutMilliseconds);
   }
 
   cancelCalls(): void {
@@ -168,10 +183,34 @@ export class NodeConnection {
     this.channel.close();
   }
 
+  /** Reports whether a call other than the probe is in progress. */
+  private hasCalls(): boolean {
+    for (const limits of this.limitsByCall.values()) if (limits !== this.probeLimits) return true;
+    return false;
+  }
+
+  private setServing(isServing: boolean): void {
+    this.isServing = isServing;
+    this.hasFailed = !isServing;
+  }
+
+  /** Returns this connection, or an overflow connection if this one has no stream for a call with limits. */
+  private selectConnection(limits: CallLimits): NodeConnection {
+    if (this.limitsByCall.size < maxCallCount || limits === this.probeLimits || this.isClosed) return this;
+    this.overflowConnections = this.overflowConnections.filter((connection) => !connection.isClosed);
+    const available = this.overflowConnections.find((connection) => !connection.hasFailed && connection.limitsByCall.size < maxCallCount);
+    if (available || this.overflowConnections.length >= maxOverflowConnectionCount) return available ?? this;
+    const connection = this.openConnection();
+    connection.isOverflow = true;
+    this.overflowConnections.push(connection);
+    return connection;
+  }
+
   private startCall<Call extends ClientUnaryCall>(limits: CallLimits, createCall: (wallClockDeadline: number) => Call): Call {
     if (this.isClosed) throw new TransportError("the connection is closed");
     const call = createCall(Date.now() + Math.ceil(limits.getRemainingMilliseconds()));
     this.limitsByCall.set(call, limits);
+    if (limits !== this.probeLimits) this.idleMilliseconds = 0;
     call.on("status", () => this.limitsByCall.delete(call));
     return call;
   }
@@ -183,9 +222,9 @@ export class NodeConnection {
     try {
       if (this.nodeId === undefined) await this.getCluster(limits);
       const health = await this.callUnary(checkHealth, { service: "parakv.v1.KeyValue" }, limits);
-      this.isServing = health.status === ServingStatus.SERVING_STATUS_SERVING;
+      this.setServing(health.status === ServingStatus.SERVING_STATUS_SERVING);
     } catch {
-      this.isServing = false;
+      this.setServing(false);
     }
     this.probeLimits = undefined;
     this.silenceMilliseconds = 0;

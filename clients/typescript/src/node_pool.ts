@@ -20,9 +20,9 @@ interface Endpoint {
 export class NodePool {
   private readonly binding = new ClusterBinding();
   private readonly endpoints: Endpoint[];
-  /** The endpoints' connections, and others for as long as they have calls. */
+  /** The endpoints' connections, and others for as long as they are in use. */
   private readonly connections = new Set<NodeConnection>();
-  private readonly ticker = setInterval(() => this.runTick(), tickMilliseconds).unref();
+  private readonly ticker: NodeJS.Timeout;
   private selectionCount = 0;
   private commitCount = 0;
   private isClosed = false;
@@ -31,7 +31,13 @@ export class NodePool {
     addresses: string[],
     private readonly createCredentials: CredentialsFactory,
   ) {
-    this.endpoints = addresses.map((address) => ({ connection: this.openConnection(address), failureMilliseconds: 0, replacementDelayMilliseconds: silenceTimeoutMilliseconds }));
+    try {
+      this.endpoints = addresses.map((address) => ({ connection: this.openConnection(address), failureMilliseconds: 0, replacementDelayMilliseconds: silenceTimeoutMilliseconds }));
+    } catch (error) {
+      for (const connection of this.connections) connection.close();
+      throw error;
+    }
+    this.ticker = setInterval(() => this.runTick(), tickMilliseconds).unref();
     this.runTick();
   }
 
@@ -82,7 +88,7 @@ export class NodePool {
   }
 
   private openConnection(address: string): NodeConnection {
-    const connection = new NodeConnection(address, this.createCredentials, this.binding);
+    const connection = new NodeConnection(address, this.createCredentials, this.binding, () => this.openConnection(address));
     this.connections.add(connection);
     return connection;
   }
@@ -95,7 +101,7 @@ export class NodePool {
     for (const connection of this.connections) {
       // Without a serving alternative, cancellation would only abort calls that may still succeed.
       if (!connection.isServing && servingNodeIds.length > 0) connection.cancelSilentCalls(servingNodeIds.includes(connection.nodeId) ? liveNodeTimeoutFactor : 1);
-      if (current.includes(connection) || connection.hasCalls()) continue;
+      if (current.includes(connection) || connection.isInUse()) continue;
       connection.close();
       this.connections.delete(connection);
     }

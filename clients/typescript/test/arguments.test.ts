@@ -21,3 +21,9 @@ void test("the constructor rejects invalid options", () => {
   assert.throws(() => new Client({ endpoints: [] }), /endpoints/);
   assert.throws(() => new Client({ endpoints: ["unused"], timeoutMilliseconds: NaN }), /timeoutMilliseconds=NaN/);
 });
+
+void test("a failed constructor leaves no timer", (context) => {
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  assert.throws(() => new Client({ endpoints: ["unused", 5 as unknown as string] }), /must be a string/);
+  assert.doesNotThrow(() => context.mock.timers.tick(1000));
+});

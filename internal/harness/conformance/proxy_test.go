@@ -63,10 +63,10 @@ func (p *proxy) setCluster(t testing.TB, cluster *localcluster.Cluster) {
 	p.connections.Store(&connections)
 }
 
-func (p *proxy) start(t testing.TB) string {
+func (p *proxy) start(t testing.TB, options ...grpc.ServerOption) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkNoError(t, err)
-	server := grpc.NewServer(grpc.UnknownServiceHandler(p.forwardCall), grpc.MaxRecvMsgSize(maxProxyMessageBytes))
+	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(p.forwardCall), grpc.MaxRecvMsgSize(maxProxyMessageBytes))...)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()

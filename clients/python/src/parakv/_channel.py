@@ -44,6 +44,8 @@ class Call:
     wait_for_ready: bool = False
     # A stream reads one response for each True, and stops at False.
     read_permits: SimpleQueue[bool] = field(default_factory=SimpleQueue)
+    # Set by Channel.start_call.
+    channel: "Channel | None" = None
 
 
 class Channel:
@@ -63,15 +65,19 @@ class Channel:
         self._handle_by_call: dict[Call, Any] = {}
         self._waiting_calls: list[tuple[Call, list[tuple[str, str]]]] = []
         self._verification_delay_seconds = 0.0
-        self._is_closed = False
+        self.is_closed = False
+
+    def count_calls(self) -> int:
+        return len(self._handle_by_call)
 
     def list_calls(self) -> list[Call]:
         return list(self._handle_by_call)
 
     def start_call(self, call: Call, metadata: list[tuple[str, str]]) -> None:
         """Start call. Every failure goes to call.handle_result."""
+        call.channel = self
         self._handle_by_call[call] = None
-        if self._is_closed:
+        if self.is_closed:
             self.cancel_call(call, "the connection is closed")
             return
         try:
@@ -104,7 +110,7 @@ class Channel:
                 return
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         self._disconnect("the connection is closed")
 
     def _disconnect(self, cause: str) -> None:

@@ -17,6 +17,11 @@ from parakv.v1.standard_messages_pb2 import SERVING_STATUS_SERVING, HealthReques
 
 SERVICE_PATH = "/parakv.v1.KeyValue/"
 _CLUSTER_ID_KEY = "parakv-cluster-id"
+# HAProxy permits 100 streams per connection, and nginx 128. grpcio would queue further calls, and the probe.
+_MAX_CALL_COUNT = 90
+# Together, they carry as many calls as a node permits on one connection.
+_MAX_OVERFLOW_CONNECTION_COUNT = 45
+_OVERFLOW_IDLE_TIMEOUT_SECONDS = 5
 
 Metadata = dict[str, str]
 
@@ -24,16 +29,25 @@ Metadata = dict[str, str]
 class NodeConnection:
     """metadata is shared by a client's connections, and binds them to the first cluster that responds."""
 
-    def __init__(self, channel: Channel, worker: Worker, metadata: Metadata) -> None:
+    def __init__(
+        self, channel: Channel, worker: Worker, metadata: Metadata, open_connection: Callable[[], "NodeConnection"]
+    ) -> None:
         self._channel = channel
         self._worker = worker
         self._metadata = metadata
+        self._open_connection = open_connection
+        # They take the calls above _MAX_CALL_COUNT. Each has its own health, because it may reach another node.
+        self._overflow_connections: list[NodeConnection] = []
+        self._is_overflow = False
+        self._idle_seconds = 0.0
         self._probe: Call | None = None
         self._probe_count = 0
         # The time for which neither the probe in progress nor a call ahead of it has had a response.
         self._silence_seconds = 0.0
         # False while the node is unresponsive, draining, or isolated from the other zones.
         self.is_serving = False
+        # Unlike `not is_serving`, this is False before the first probe has ended or timed out.
+        self._has_failed = False
         # The node that answered the latest GetCluster.
         self.node_id: int | None = None
         self.transaction_ids = TransactionIdSource(self._get_cluster)
@@ -42,15 +56,7 @@ class NodeConnection:
 
     def call_unary(self, path: str, request: Message, response_class: type[Response], limits: CallLimits) -> Response:
         results: SimpleQueue[Result] = SimpleQueue()
-        probe_count = self._probe_count
-
-        def handle_result(result: Result) -> None:
-            # Only a gRPC proxy answers later calls while the probe waits, and then one of its nodes is silent.
-            if probe_count < self._probe_count and not isinstance(result, TransportError):
-                self._silence_seconds = 0
-            results.put(result)
-
-        call = Call(path, limits.encode_request(request), limits, handle_result)
+        call = Call(path, limits.encode_request(request), limits, results.put)
         try:
             self._submit_call(call)
             response = decode_response(response_class, self._wait_for_response(results, limits) or b"", limits)
@@ -101,7 +107,7 @@ class NodeConnection:
         self.node_id = cluster.node_id
 
     def _submit_call(self, call: Call) -> None:
-        if not self._worker.submit_task(lambda: self._start_call(call)):
+        if not self._worker.submit_task(lambda: self._select_connection()._start_request(call)):
             self._worker.block_daemon_thread_at_exit()
             raise call.limits.set_origin(convert_status("CANCELLED", "the client is closed"))
 
@@ -119,16 +125,18 @@ class NodeConnection:
         return result
 
     def _submit_cancellation(self, call: Call) -> None:
-        self._worker.submit_task(lambda: self._channel.cancel_call(call, "the caller has left"))
+        self._worker.submit_task(lambda: (call.channel or self._channel).cancel_call(call, "the caller has left"))
 
     # Only the worker may call these methods.
 
     def update_health(self) -> None:
         """Runs once per tick. Silence is counted in ticks, so that a stall of this process is not the node's."""
         self._channel.check_servers()
+        self._idle_seconds += TICK_SECONDS
         if self._probe is not None:
             self._silence_seconds += TICK_SECONDS
-            self.is_serving = self.is_serving and self._silence_seconds < SILENCE_TIMEOUT_SECONDS
+            if self._silence_seconds >= SILENCE_TIMEOUT_SECONDS:
+                self._set_serving(False)
         elif self.node_id is None:
             self._start_probe(SERVICE_PATH + "GetCluster", api.GetClusterRequest(), self._handle_cluster)
         else:
@@ -149,8 +157,46 @@ class NodeConnection:
         """Return the calls in progress, without the probe."""
         return [call for call in self._channel.list_calls() if call is not self._probe]
 
+    def is_in_use(self) -> bool:
+        """Report whether a call is in progress, or one has recently started on an overflow connection."""
+        is_reserved = self._is_overflow and not self._has_failed and self._idle_seconds < _OVERFLOW_IDLE_TIMEOUT_SECONDS
+        return is_reserved or bool(self.list_calls())
+
     def close(self) -> None:
         self._channel.close()
+
+    def _set_serving(self, is_serving: bool) -> None:
+        self.is_serving, self._has_failed = is_serving, not is_serving
+
+    def _select_connection(self) -> "NodeConnection":
+        """Return this connection, or an overflow connection if this one has no stream for another call."""
+        if self._channel.count_calls() < _MAX_CALL_COUNT:
+            return self
+        self._overflow_connections = [other for other in self._overflow_connections if not other._channel.is_closed]
+        for connection in self._overflow_connections:
+            if not connection._has_failed and connection._channel.count_calls() < _MAX_CALL_COUNT:
+                return connection
+        if len(self._overflow_connections) >= _MAX_OVERFLOW_CONNECTION_COUNT:
+            return self
+        connection = self._open_connection()
+        connection._is_overflow = True
+        self._overflow_connections.append(connection)
+        return connection
+
+    def _start_request(self, call: Call) -> None:
+        """Start a call other than the probe."""
+        probe_count, deliver_result = self._probe_count, call.handle_result
+
+        def handle_result(result: Result) -> None:
+            # Only a gRPC proxy answers later calls while the probe waits, and then one of its nodes is silent.
+            if probe_count < self._probe_count and not isinstance(result, TransportError):
+                self._silence_seconds = 0
+            deliver_result(result)
+
+        if isinstance(call.request, bytes):
+            call.handle_result = handle_result
+        self._idle_seconds = 0
+        self._start_call(call)
 
     def _start_call(self, call: Call) -> None:
         self._channel.start_call(call, list(self._metadata.items()))
@@ -163,7 +209,7 @@ class NodeConnection:
                     raise result
                 handle_response(result or b"")
             except (RequestError, DecodeError):
-                self.is_serving = False
+                self._set_serving(False)
 
         self._probe_count += 1
         # While all calls fail at once, grpcio can take minutes to complete a connection, so one must wait.
@@ -183,4 +229,4 @@ class NodeConnection:
         self._start_health_check()
 
     def _handle_health(self, data: bytes) -> None:
-        self.is_serving = HealthResponse.FromString(data).status == SERVING_STATUS_SERVING
+        self._set_serving(HealthResponse.FromString(data).status == SERVING_STATUS_SERVING)

@@ -49,7 +49,7 @@ class NodePool:
         self._identity = identity
         self._worker = Worker(self._run_tick)
         self._metadata: Metadata = {}
-        # The connections of the endpoints and of streams, and others for as long as they have calls.
+        # The connections of the endpoints and of streams, and others for as long as they are in use.
         self._connections: list[NodeConnection] = []
         self._stream_connections: set[NodeConnection] = set()
         self._endpoints = [_Endpoint(address, self._open_connection(address)) for address in addresses]
@@ -119,7 +119,8 @@ class NodePool:
         return candidates[next(self._selection_counter) % len(candidates)]
 
     def _create_connection(self, address: str) -> NodeConnection:
-        return NodeConnection(Channel(address, self._identity, self._worker), self._worker, self._metadata)
+        channel = Channel(address, self._identity, self._worker)
+        return NodeConnection(channel, self._worker, self._metadata, lambda: self._open_connection(address))
 
     # Only the worker may call these methods.
 
@@ -161,7 +162,7 @@ class NodePool:
                 connection.cancel_silent_calls(
                     _LIVE_NODE_TIMEOUT_FACTOR if connection.node_id in serving_node_ids else 1
                 )
-            if connection not in current and not connection.list_calls():
+            if connection not in current and not connection.is_in_use():
                 connection.close()
                 self._connections.remove(connection)
         self._stop_if_idle()
