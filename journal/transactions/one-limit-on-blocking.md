@@ -25,7 +25,7 @@ passed only because of the limit. On a busy machine, the limit also aborted the 
 ## Hung transactions in a queue
 
 The limit is per holder. On six processes, a put behind 40 queued transactions of a paused client took 0.7 s, but behind 6 of a live client whose workers hung it took 4.4 s.
-That is open. None of these was built:
+[A later rule](../bugs/transactions/hung-transactions-block-a-key-in-turn.md) shortens the limit of each further holder. None of these was built:
 
 | Option | Why not |
 |---|---|

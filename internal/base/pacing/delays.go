@@ -19,6 +19,10 @@ const (
 	SweepInterval = 20 * time.Millisecond
 	// BlockingReportInterval spaces a leaseholder's reports that an open transaction blocks a request.
 	BlockingReportInterval = 2 * SweepInterval
+	// After MaxBlockingReportGap without such a report, the transaction is taken to have blocked nobody in between.
+	MaxBlockingReportGap = 5 * BlockingReportInterval
+	// InitialBlockingLimit is how long the first attempt of an open transaction may block other requests.
+	InitialBlockingLimit = 800 * time.Millisecond
 
 	// WatchDelay is the age at which a call or a lock is no longer explained by batching.
 	WatchDelay = 2*minLinkGap + responseAllowance

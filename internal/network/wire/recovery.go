@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -40,6 +42,13 @@ type Push struct {
 }
 
 func (*Push) GetKind() Kind { return KindPush }
+
+// SetIdleLimit asks the coordinator to abort a first attempt whose client has been idle for idleLimit. It requires
+// BlockedKey, beside which every release ignores ReadTimestamp, so that field carries the limit without a version gate.
+func (m *Push) SetIdleLimit(idleLimit time.Duration) { m.ReadTimestamp = hlc.Timestamp(idleLimit) }
+
+// GetIdleLimit returns the argument of SetIdleLimit, or zero. It requires BlockedKey.
+func (m *Push) GetIdleLimit() time.Duration { return time.Duration(m.ReadTimestamp) }
 
 func (m *Push) Code(c *codec.Codec) {
 	m.ID.Code(c)

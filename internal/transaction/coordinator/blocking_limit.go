@@ -19,15 +19,10 @@ import (
 //  2. The coordinator adds up the time between these reports, except while the transaction itself waits for the cluster.
 //  3. At the limit, or at the first report after the client has been idle for that long, it aborts the transaction.
 //  4. The retry has twice the limit, so that a slow transaction can finish, up to the setting max-blocking-time.
+//  5. The first attempts that were queued behind such a transaction get a shorter limit on their idle time from the leaseholder.
 
-const (
-	// initialBlockingLimit is the blocking limit of a first attempt.
-	initialBlockingLimit = 800 * time.Millisecond
-	// maxLimitDoublingCount takes the limit past parakvv1.MaxTimeout.
-	maxLimitDoublingCount = 10
-	// After maxReportGap without a report, the transaction is taken to have blocked nobody in between.
-	maxReportGap = 5 * pacing.BlockingReportInterval
-)
+// maxLimitDoublingCount takes the limit past parakvv1.MaxTimeout.
+const maxLimitDoublingCount = 10
 
 // blockingState is what a transaction has used of its blocking limit.
 type blockingState struct {
@@ -40,7 +35,7 @@ type blockingState struct {
 }
 
 func (t *transaction) getBlockingLimit() time.Duration {
-	doubled := initialBlockingLimit << min(t.blocking.abortCount, maxLimitDoublingCount)
+	doubled := pacing.InitialBlockingLimit << min(t.blocking.abortCount, maxLimitDoublingCount)
 	return max(min(doubled, t.context.Directory.Settings.MaxBlockingTime), t.MinBlockingLimit)
 }
 
@@ -49,8 +44,8 @@ func (t *transaction) isKeptOpen() bool {
 	return t.getState() == commitstate.Open && (len(t.steps) == 0 || !t.steps[0].isCommit)
 }
 
-// handleBlockingReport follows the report that a request waits for the transaction's lock on key.
-func (t *transaction) handleBlockingReport(key []byte) {
+// handleBlockingReport follows the report that a request waits for the transaction's lock on key. idleLimit is that of wire.Push.
+func (t *transaction) handleBlockingReport(key []byte, idleLimit time.Duration) {
 	if t.isInConflictQueue() {
 		t.leaveConflictQueue() // An earlier step took the lock, and the transactions that fill the limit may wait for it.
 		return
@@ -61,11 +56,12 @@ func (t *transaction) handleBlockingReport(key []byte) {
 	previousReportAt := t.blocking.reportedAt
 	t.blocking.reportedAt = t.context.Now
 	gap := t.context.Now - previousReportAt
-	if previousReportAt != 0 && gap <= maxReportGap && !t.isWaitingForCluster() {
+	if previousReportAt != 0 && gap <= pacing.MaxBlockingReportGap && !t.isWaitingForCluster() {
 		t.blocking.elapsed += gap
 	}
 	limit := t.getBlockingLimit()
 	if max(t.blocking.elapsed, t.getIdleTime(), t.getSilenceTime()) < limit {
+		t.checkIdleLimit(key, idleLimit)
 		return
 	}
 	if t.connection != nil {
@@ -74,6 +70,19 @@ func (t *transaction) handleBlockingReport(key []byte) {
 	failure := parakvv1.NewError(reasonConflict, "transaction %v stayed open for blocking_limit=%v while another request needed its lock on key %.200q or the space of its locks", t.meta.ID, limit, key)
 	failure.Key = slices.Clone(key)
 	t.abortAtBlockingLimit(failure)
+}
+
+// checkIdleLimit spares a retry after an abort at either limit, so a slow transaction loses at most one attempt to it.
+func (t *transaction) checkIdleLimit(key []byte, idleLimit time.Duration) {
+	if idleLimit == 0 || t.blocking.abortCount > 0 || t.getIdleTime() < max(idleLimit, t.MinBlockingLimit) {
+		return
+	}
+	failure := parakvv1.NewError(reasonConflict, "transaction %v was idle for idle_limit=%v while another request needed its lock on key %.200q, whose previous holder had reached its blocking limit",
+		t.meta.ID, idleLimit.Round(time.Millisecond), key)
+	failure.Key = slices.Clone(key)
+	t.context.Metrics.Count(metrics.BlockingLimitReached)
+	t.blocking.abortCount++
+	t.abort(failure)
 }
 
 // isWaitingForCluster reports whether a call of the transaction waits for a lock, or for a failover.

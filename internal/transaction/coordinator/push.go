@@ -32,7 +32,7 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 	switch {
 	case push.BlockedKey != nil:
 		if t != nil {
-			t.handleBlockingReport(push.BlockedKey)
+			t.handleBlockingReport(push.BlockedKey, push.GetIdleLimit())
 		}
 	case push.IsAwaited:
 		if t != nil && push.WoundKey != nil {

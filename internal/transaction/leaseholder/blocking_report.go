@@ -67,6 +67,11 @@ func (l *Leaseholder) reportBlocker(holder *locktable.Owner, key []byte) {
 	if p.isStaged || p.resolving || p.CountLocks() == 0 || l.Context.Now-max(p.since, p.reportedAt) < pacing.BlockingReportInterval {
 		return
 	}
-	p.reportedAt = l.Context.Now
-	l.sendToCoordinator(p, wire.Push{ID: p.Transaction.ID, BlockedKey: bytes.Clone(key)})
+	if p.reportedAt == 0 || l.Context.Now-p.reportedAt > pacing.MaxBlockingReportGap {
+		p.firstReportedAt, p.inheritedQueue = l.Context.Now, l.findHungQueue(p, key)
+	}
+	p.reportedAt, p.reportedKey = l.Context.Now, bytes.Clone(key)
+	report := wire.Push{ID: p.Transaction.ID, BlockedKey: p.reportedKey}
+	report.SetIdleLimit(p.inheritedQueue.idleLimit)
+	l.sendToCoordinator(p, report)
 }

@@ -92,6 +92,8 @@ type Leaseholder struct {
 	nextSweepAt         time.Duration
 	// nextScanWoundAt spaces the wounds of all blocked scans outside transactions.
 	nextScanWoundAt time.Duration
+	// hungQueues has the keys whose latest reported holder has reached its limit.
+	hungQueues map[string]hungQueue
 
 	// entry and next collect the next entry, and proposed has the entries that are
 	// not yet applied, in log order.

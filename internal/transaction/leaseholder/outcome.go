@@ -34,6 +34,7 @@ func (l *Leaseholder) resolve(added *command.Resolve) {
 	p := l.addClosingCommand(added.ID, added)
 	if !p.resolving && !added.IsCommit() {
 		// An abort is final and changes no value, and later locks follow it in the log.
+		l.recordAbortedBlocker(p)
 		l.locks.Release(&p.Owner, false)
 	}
 	if p.markResolving(added.IsCommit()); added.IsCommit() {

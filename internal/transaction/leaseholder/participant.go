@@ -144,6 +144,7 @@ func (l *Leaseholder) freeParticipant(p *participant) {
 func (l *Leaseholder) releaseReservations(id kv.TransactionID) {
 	if p := l.findParticipant(id); p != nil && p.useCount == 0 && len(p.prepares) == 0 && !l.state.HasTransaction(id) {
 		p.useCount++
+		l.recordAbortedBlocker(p)
 		l.locks.Release(&p.Owner, false)
 		l.releaseParticipant(p)
 	}

@@ -39,8 +39,7 @@ const (
 // monotonic, and zero is never.
 type staleness struct {
 	pushedAt, nextWoundAt time.Duration
-	// reportedAt is that of the latest message of reportBlocker.
-	reportedAt     time.Duration
+	blockerState
 	staleSince     time.Duration
 	nextRecoveryAt time.Duration
 	recovery       *router.Call
@@ -109,6 +108,7 @@ func (l *Leaseholder) Tick() {
 	for _, r := range l.waiting {
 		l.reportBlockers(r)
 	}
+	l.expireHungQueues()
 	l.checkCoordinators()
 }
 

@@ -9,7 +9,6 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -240,12 +239,49 @@ func TestHungTransactionsOfALiveConnectionShareOneBlockingLimit(t *testing.T) {
 		connection.SendHeartbeat()
 		s.runFor(200 * time.Millisecond)
 	}
-	transfer.requireLatency(0, hungCount*(blockingLimit+maxReleaseDelay))
-	var violation error
-	if latency := transfer.Completed - transfer.Submitted; latency >= 2*blockingLimit {
-		violation = fmt.Errorf("latency=%v behind hung_count=%d transactions", latency, hungCount)
+	transfer.requireLatency(0, 2*blockingLimit)
+}
+
+// beginAtAnyCoordinator begins a transaction without a connection, so the client's silence is no evidence.
+func (s *script) beginAtAnyCoordinator(index int) *transaction {
+	return s.beginTransaction([]*simulation.Host{s.coordinator, s.rival, s.observer}[index%3], alice)
+}
+
+func TestHungTransactionsAtSeveralCoordinatorsCostLittleEach(t *testing.T) {
+	const hungCount, maxDelayPerHolder = 40, 70 * time.Millisecond
+	s := startScript(t)
+	s.queueLockingReads(hungCount, s.beginAtAnyCoordinator)
+	s.submitBatch(s.rival, makeTransfer(10)...).requireLatency(blockingLimit, blockingLimit+hungCount*maxDelayPerHolder)
+}
+
+func TestHungHoldersShortenNoLimitOfARetryOrALaterOrActiveTransaction(t *testing.T) {
+	const hungCount, holdTime = 3, blockingLimit * 3 / 4
+	for _, name := range []string{"retry", "later", "active"} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t)
+			queue := s.queueLockingReads(hungCount, func(int) *transaction { return s.beginTransaction(s.coordinator, alice) })
+			slow := s.beginTransaction(s.coordinator, alice)
+			switch name {
+			case "retry":
+				slow = s.beginLongTransaction(s.coordinator, alice)
+			case "later":
+				queue[1].awaitSuccess()
+			}
+			lock := makeGetStep(true, alice)(slow)
+			s.runFor(10 * time.Millisecond)
+			transfer := s.submitBatch(s.rival, makeTransfer(10)...)
+			lock.awaitSuccess()
+			for range 60 {
+				s.runFor(holdTime / 60)
+				if name == "active" {
+					slow.submitGet(alice).awaitSuccess()
+				}
+			}
+			slow.submitCommit(makeAdd(alice, 1)).requireCommit()
+			transfer.requireCommit()
+			queue[hungCount-1].submitCommit().requireError(reasonConflict)
+		})
 	}
-	testcheck.ExpectFailure(t, "Hung transactions of a live client block a key in turn", violation)
 }
 
 func TestQueuedCommitOfASilentConnectionIsNotAborted(t *testing.T) {

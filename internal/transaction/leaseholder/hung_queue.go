@@ -1,0 +1,71 @@
+package leaseholder
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+)
+
+// The workers of a client often hang for one cause, each after it has got its lock. Their blocking limits would run in
+// turn, at any number of coordinators. So each holder that blocks a key for its whole limit and does not commit divides
+// the time for which the next one may be idle. That applies only to the transactions that were queued when the first
+// one ended, so it cannot outlast them. See journal/bugs/transactions/hung-transactions-block-a-key-in-turn.md.
+
+const (
+	idleLimitDivisor = 3
+	minIdleLimit     = pacing.BlockingReportInterval
+	// The first report of a holder follows its lock by up to reportDelay.
+	reportDelay = 2 * pacing.BlockingReportInterval
+)
+
+// blockerState is what reportBlocker has sent about a participant.
+type blockerState struct {
+	// firstReportedAt and reportedAt bound the latest series of reports, of which the last one named reportedKey.
+	firstReportedAt, reportedAt time.Duration
+	reportedKey                 []byte
+	// inheritedQueue is zero unless the participant was queued behind a hung holder.
+	inheritedQueue hungQueue
+}
+
+// hungQueue describes a key whose latest holders have reached their limits.
+type hungQueue struct {
+	// firstAbortAt and lastAbortAt are when the first and the last of them ended.
+	firstAbortAt, lastAbortAt time.Duration
+	// idleLimit is that of the next holder.
+	idleLimit time.Duration
+}
+
+func (q hungQueue) hasExpired(now time.Duration) bool {
+	return now-q.lastAbortAt > pacing.MaxBlockingReportGap
+}
+
+// findHungQueue returns the zero value unless p was queued behind a hung holder of key.
+func (l *Leaseholder) findHungQueue(p *participant, key []byte) hungQueue {
+	queue := l.hungQueues[string(key)]
+	if p.since >= queue.firstAbortAt || queue.hasExpired(l.Context.Now) {
+		return hungQueue{}
+	}
+	return queue
+}
+
+// recordAbortedBlocker precedes the release of the locks of a transaction that commits no write here.
+func (l *Leaseholder) recordAbortedBlocker(p *participant) {
+	now, inherited := l.Context.Now, p.inheritedQueue
+	if p.reportedAt == 0 || p.isStaged || now-p.reportedAt > pacing.MaxBlockingReportGap {
+		return
+	}
+	limit := cmp.Or(inherited.idleLimit, min(pacing.InitialBlockingLimit, l.Context.Directory.Settings.MaxBlockingTime))
+	if now-p.firstReportedAt < limit-reportDelay {
+		return
+	}
+	if l.hungQueues == nil {
+		l.hungQueues = map[string]hungQueue{}
+	}
+	l.hungQueues[string(p.reportedKey)] = hungQueue{firstAbortAt: cmp.Or(inherited.firstAbortAt, now), lastAbortAt: now, idleLimit: max(limit/idleLimitDivisor, minIdleLimit)}
+}
+
+func (l *Leaseholder) expireHungQueues() {
+	maps.DeleteFunc(l.hungQueues, func(_ string, queue hungQueue) bool { return queue.hasExpired(l.Context.Now) })
+}
