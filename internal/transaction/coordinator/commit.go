@@ -197,6 +197,9 @@ func (t *transaction) handlePrepareResult(response wire.Message) {
 // handleWaiting follows the notice that a Prepare or a read waits for a lock.
 func (t *transaction) handleWaiting() {
 	t.traceLockWait()
+	if t.limitedScan != nil {
+		t.limitedScan.releaseScanSlot()
+	}
 	t.resumeRejection()
 	t.checkWound()
 	t.hasWaited = true

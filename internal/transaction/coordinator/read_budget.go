@@ -166,7 +166,7 @@ func (r *reader) releaseRows() {
 	r.heldBytes = 0
 }
 
-// endRead must precede the response to a read outside a transaction.
+// endRead must precede the response to a read outside a transaction, or to a scan that admitScan has seen.
 func (r *reader) endRead() {
 	r.releaseRows()
 	r.releaseReservation()

@@ -9,8 +9,8 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 )
 
-// A scan costs a leaseholder far more than a commit, and a leaseholder knows no deadline. So a loop starts only a few scans outside
-// transactions for each group. The excess waits here, where it has no timestamp, rows or admission slot, and is refused before it times out.
+// A scan costs a leaseholder far more than a commit, and a leaseholder knows no deadline. So a loop starts only a few scans
+// for each group. The excess waits here, where it has no timestamp, rows or admission slot, and is refused before it times out.
 
 const (
 	// A loop has minScanSlotCount slots, and one more for each roundTimePerScanSlot of a round of consensus. Beyond
@@ -29,6 +29,8 @@ const (
 // scanQueue has the scans whose first range is in one group.
 type scanQueue struct {
 	group kv.GroupID
+	// isForTransactions separates the scans in transactions, which never yield to commits, from those that may.
+	isForTransactions bool
 	// started is in the order of the starts.
 	started []startedScan
 	waiting []waitingRead
@@ -39,17 +41,17 @@ type startedScan struct {
 	startedAt time.Duration
 }
 
-func (c *Coordinator) getOrCreateScanQueue(p *page) *scanQueue {
+func (c *Coordinator) getOrCreateScanQueue(p *page, isForTransactions bool) *scanQueue {
 	routes := c.context.Directory
 	index, end := routes.FindRangeIndexes(p.span)
 	if p.reverse {
 		index = end - 1
 	}
 	group := routes.GetRangeGroup(index)
-	if found := slices.IndexFunc(c.scanQueues, func(q *scanQueue) bool { return q.group == group }); found >= 0 {
+	if found := slices.IndexFunc(c.scanQueues, func(q *scanQueue) bool { return q.group == group && q.isForTransactions == isForTransactions }); found >= 0 {
 		return c.scanQueues[found]
 	}
-	c.scanQueues = append(c.scanQueues, &scanQueue{group: group})
+	c.scanQueues = append(c.scanQueues, &scanQueue{group: group, isForTransactions: isForTransactions})
 	return c.scanQueues[len(c.scanQueues)-1]
 }
 
@@ -68,7 +70,7 @@ func (r *reader) admitScan(p *page, start func()) {
 		start()
 		return
 	}
-	q := r.getOrCreateScanQueue(p)
+	q := r.getOrCreateScanQueue(p, r.transaction != nil)
 	finishWait := func(hasSlot bool) {
 		if !hasSlot {
 			r.fail(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_OVERLOADED, "node %d has more scans for group %d than that group can serve before their timeouts", r.context.NodeID, q.group))
@@ -85,9 +87,34 @@ func (r *reader) admitScan(p *page, start func()) {
 	r.context.Metrics.Count(metrics.ScanQueued)
 	r.waitInQueue(&q.waiting, func(hasSlot bool) {
 		// Otherwise most pages of a backlog would end early, and their clients would request the rest.
-		r.clientTimeout = r.deadline - r.context.Now
+		r.clientTimeout = min(r.clientTimeout, r.deadline-r.context.Now)
 		finishWait(hasSlot)
 	})
+}
+
+// admitFirstScan is admitScan for the first scan of a transaction without locks. Any other scan starts at once,
+// because other requests may wait for the locks, and a refusal would discard the earlier scans.
+func (t *transaction) admitFirstScan(r *reader, p *page, start func()) {
+	if len(t.lockedGroups) > 0 || len(t.readSpans) > 0 {
+		start()
+		return
+	}
+	t.limitedScan, t.isScanQueued = r, true
+	r.admitScan(p, func() {
+		t.isScanQueued = false
+		start()
+	})
+	if t.isScanQueued {
+		t.admitWaitingSteps()
+	}
+}
+
+// endLimitedScan follows the end of a step.
+func (t *transaction) endLimitedScan() {
+	if t.limitedScan != nil {
+		t.limitedScan.endRead()
+		t.limitedScan, t.isScanQueued = nil, false
+	}
 }
 
 // releaseScanSlot follows the end of a scan, or the start of a long wait for a lock. It also frees the slots of much slower scans, which leave the admission window.
@@ -118,7 +145,9 @@ func (c *Coordinator) startWaitingScans() {
 		for c.hasStartableScan(q) {
 			next := q.waiting[0]
 			q.waiting[0], q.waiting = waitingRead{}, q.waiting[1:]
-			next.done(true)
+			if !next.reader.hasEnded {
+				next.done(true)
+			}
 		}
 	}
 }

@@ -156,7 +156,7 @@ func (t *transaction) enqueue(added *step) {
 		}
 	}
 	t.runSteps()
-	if len(t.steps) > 0 && (t.isInConflictQueue() || (t.hasWaited && t.calls.IsWaiting())) {
+	if len(t.steps) > 0 && (t.isInConflictQueue() || t.isScanQueued || (t.hasWaited && t.calls.IsWaiting())) {
 		t.admitWaitingSteps()
 	}
 }
@@ -206,6 +206,7 @@ func (t *transaction) takeStep() *step {
 	t.isClientDone = t.isClientDone || s.isCommit || s.isRollback
 	if t.addRetainedBytes(-s.queuedBytes); s.get != nil || s.scan != nil {
 		t.calls.DropFinished() // Their handlers refer to the request and its rows.
+		t.endLimitedScan()
 	}
 	return s
 }

@@ -30,6 +30,9 @@ type readSet struct {
 	issuedTokens map[string]struct{}
 	// reservedSpans are those of reserveSpan.
 	reservedSpans kv.SpanSet
+	// limitedScan is set while the running step waits for a scan slot or has had one. isScanQueued is set during that wait.
+	limitedScan  *reader
+	isScanQueued bool
 	ownWriteIndex
 }
 
@@ -266,7 +269,7 @@ func (t *transaction) runScan(s *step) {
 			refreshSnapshot()
 		}
 	}
-	readPage()
+	t.admitFirstScan(r, p, readPage)
 }
 
 func (t *transaction) recordToken(token []byte) {

@@ -1,12 +1,11 @@
 package hazards
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -42,13 +41,59 @@ func TestExcessScansInTransactionsWaitAtTheirCoordinator(t *testing.T) {
 		scans = append(scans, s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol), Limit: 1, IsLimitFinal: true}))
 	}
 	s.runFor(quietPeriod)
-	var violation error
-	if sentCount := held.countMessages(); sentCount >= scanCount/8 {
-		violation = fmt.Errorf("sent_count=%d of scan_count=%d", sentCount, scanCount)
-	}
+	requireBelow(s, "sent_count", held.countMessages(), scanCount/8)
 	held.releaseMessages()
-	scans[0].awaitSuccess()
-	testcheck.ExpectFailure(t, "Large scans and scans in transactions recover slowly from a pause", violation)
+	for _, scan := range scans {
+		scan.awaitSuccess()
+	}
+}
+
+// fillScanSlots starts transactions whose scans of carol exceed the slots of their coordinator, and holds their messages.
+func (s *script) fillScanSlots() (transactions []*transaction) {
+	s.holdMessages(messages{class: func(body wire.Message) bool {
+		scan, isScan := body.(*wire.Scan)
+		return isScan && scan.Reverse
+	}})
+	for range 300 {
+		open := s.beginTransaction(s.observer, carol)
+		open.call = open.submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol), Reverse: true})
+		transactions = append(transactions, open)
+	}
+	s.runFor(quietPeriod)
+	return transactions
+}
+
+func TestBacklogOfScansInTransactionsDelaysNoLockHolderOrLaterScan(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	request := &parakvv1.ScanRequest{Span: makePrefixSpan(carol), Limit: 1, IsLimitFinal: true}
+	holder, scanner := s.beginTransaction(s.observer, carol), s.beginTransaction(s.observer, carol)
+	makeGetStep(true, alice)(holder).awaitSuccess()
+	scanner.submitScan(request).awaitSuccess()
+	s.fillScanSlots()
+	for _, scan := range []call{holder.submitScan(request), scanner.submitScan(request), s.submitScan(request), s.submitBatch(s.observer, makePut(bob, "1")).call} {
+		scan.requireLatency(0, 20*time.Millisecond)
+	}
+}
+
+func TestRolledBackTransactionsLeaveTheScanQueueAndItsSlots(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	transactions := s.fillScanSlots()
+	for _, open := range slices.Backward(transactions) {
+		open.submitRollback().awaitSuccess()
+	}
+	scans := s.recordMessages(messages{class: matchKinds(wire.KindScan)})
+	s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol), Limit: 1}).requireLatency(0, 20*time.Millisecond)
+	requireEqual(s, "scan_count", len(scans.envelopes), 1)
+}
+
+func TestScansInTransactionsThatWaitForALockKeepNoSlot(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	s.beginLongTransaction(s.coordinator, carol).submitWrites(makePut(carol+"/locked", "1")).awaitSuccess()
+	for range 200 {
+		s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol + "/locked")})
+	}
+	s.runFor(quietPeriod)
+	s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol + "/other")}).requireLatency(0, 20*time.Millisecond)
 }
 
 func TestSlowScansDoNotKeepTheSlotsOfTheirGroup(t *testing.T) {
