@@ -46,7 +46,18 @@ These steps were measured in turn, with the finders' scripts. *Statements* is sc
 The wrong guess was twice the same: a rule that frees a slot after a fixed time is a minimum rate of admission, and that exceeds the capacity when it matters.
 
 **Limits.** Scans of 2,000 rows take two round trips in a backlog. At 70% of their peak, the median was back 17 s after the pause. At 80% it stayed near 4 s, with up to 1.2% of failures
-from 1 s after the pause, and transfers at 20 to 31 ms. Scans in transactions have no slots, because they may hold locks. Those of 700 rows at 80% also took 17 s.
+from 1 s after the pause, and transfers at 20 to 31 ms. Scans in transactions had no slots, and those of 700 rows at 80% also took 17 s.
+[Those without locks now have slots](../bugs/transactions/scans-in-transactions-stay-collapsed.md).
+
+**A second attempt on scans of 2,000 rows** changed nothing. It used 5 cores of a busy machine, where the peak of a closed loop varied from 860 to 1,270 scans/s between runs. After the pause of 3 s, almost no scan
+completed for a further 1 to 2 s. Backlogs drained at 700 to 1,500 scans/s, with each node at about one core. A scan then took about 20% more CPU time, and about as many pieces as before.
+
+| Guess | Result |
+|---|---|
+| A queue for admission makes the scans' own bulk work yield | Wrong: that signal came in only one second after the pause |
+| The elections leave the leases uneven | Wrong: each node had two groups throughout |
+| 128 started scans per loop are too many | Unresolved. At 780 scans/s, the median was back after 15 s and over 21 s with 12 slots, and after 11 s and over 21 s with 128. One run with 32 did not recover either |
+| The second round trip, the garbage collector and the retries of refused scans add up to the 20% | Not separated. The collector had 13% of a node's profile, and 8,000 to 39,000 attempts were refused per run |
 
 **Not built.** A leaseholder could drop expired scans, but a scan carries no deadline, and the slots already bound its queue. Serving the newest scans first would restore the median
 sooner, but starves the clients of a closed loop.

@@ -1,11 +1,13 @@
 package hazards
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -135,4 +137,26 @@ func TestBacklogOfScansAboveASmallResultReadsNoRowTwice(t *testing.T) {
 			requireEqual(s, "read_count", readCount, scanCount*rowCount)
 		})
 	}
+}
+
+// The simulation counts no CPU time, so this shows one cost that a backlog adds to a large scan.
+func TestBacklogAddsNoRoundTripToALargeScan(t *testing.T) {
+	const scanCount, rowCount = 200, 2000
+	s := startScriptWith(t, simulation.Config{ShardCount: 1, PieceBytes: 512 << 10})
+	s.commitBatch(makePuts(carol, rowCount, "1000000000")...)
+	s.waitUntilConverged()
+	request := &parakvv1.ScanRequest{Span: makePrefixSpan(carol), Limit: rowCount, IsLimitFinal: true}
+	countCalls := func(count int) int {
+		sent := s.recordMessages(messages{class: matchKinds(wire.KindScan)})
+		for _, scan := range s.submitScans(count, request) {
+			requireEqual(s, "row_count", len(scan.awaitPage().Rows), rowCount)
+		}
+		return len(sent.envelopes)
+	}
+	requireEqual(s, "call_count", countCalls(1), 1)
+	var violation error
+	if callCount := countCalls(scanCount); callCount > scanCount {
+		violation = fmt.Errorf("call_count=%d for scan_count=%d", callCount, scanCount)
+	}
+	testcheck.ExpectFailure(t, "Large scans recover slowly from a pause", violation)
 }
