@@ -95,6 +95,8 @@ The [design decisions](../README.md) have their own index.
 - [Batches of puts stayed collapsed after a pause](transactions/batches-stay-collapsed-after-a-pause.md)
 - [Transfers beside locking transactions stayed collapsed after a pause](transactions/transfers-beside-locking-transactions-stay-collapsed.md)
 - [Scans of 700 rows kept failing after a pause](transactions/scans-stay-collapsed-after-a-pause.md)
+- [Scans in transactions stayed collapsed after a pause](transactions/scans-in-transactions-stay-collapsed.md)
+- [Hung transactions of a live client blocked a key in turn](transactions/hung-transactions-block-a-key-in-turn.md)
 - [Scans of 20 rows on a busy account took seconds](transactions/small-scans-of-a-busy-account-take-seconds.md)
 - [Scans of 20 rows timed out long after a failover](transactions/small-scans-time-out-after-a-failover.md)
 - [A small scan without a limit was bulk work](transactions/small-scan-without-a-limit-is-bulk-work.md)
