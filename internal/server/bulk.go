@@ -89,7 +89,7 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		response.StepHistory = append(response.StepHistory, describeStep(step))
 	}
 	response.LateAbandonmentTimestamp = uint64(current.GetLateAbandonmentTime())
-	if current.HasUndatedAbandonment() {
+	if !current.HasLateAbandonmentTime() {
 		response.LateAbandonmentTimestamp = response.AbandonmentTimestamp
 	}
 	if current.Maintenance.HistoryStart.Microseconds() != 0 {

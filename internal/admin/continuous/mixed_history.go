@@ -80,6 +80,7 @@ func (s *Source) checkUnmixedHistory(ctx context.Context, start, limit client.Ti
 		return err
 	}
 	return fmt.Errorf("%w, if that happened between its snapshot and timestamp=%d. It was no later than abandoned_at=%s, and the source's nodes logged "+
-		"`an operator has abandoned a node` then; run `parakv restore --until TIME` with an earlier time, or with any time if the abandonment precedes the backup",
+		"`an operator has abandoned a node` then; run `parakv restore --until TIME` with the recovery point that the backup had before the outage "+
+		"that led to it, or with any time if the abandonment precedes the backup. A time within that outage can restore parts of transactions",
 		errMixedHistory, limit, FormatTimestamp(mark.AbandonedAt))
 }

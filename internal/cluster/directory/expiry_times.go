@@ -21,6 +21,10 @@ const (
 	abandonmentDatingSubject
 	// offsetRecordSubject has the version of the latest Abandonment whose record advanced the node ID offset.
 	offsetRecordSubject
+	// finalizationSubject has the version of EndPositionsOfEarlierReleases. It makes every earlier Abandonment undated until the next dating.
+	finalizationSubject
+	// lateTimeSubject is one more than GetLateAbandonmentTime before that finalization, if that covered every Abandonment.
+	lateTimeSubject
 )
 
 func (d *Directory) putValue(subject kv.NodeID, value hlc.Timestamp) {

@@ -52,10 +52,11 @@ func (d *Directory) GetAbandonmentTime() hlc.Timestamp {
 func (a *Abandonment) hasTime() bool { return a.HistoryID%2 == 0 }
 
 func (d *Directory) isUndated(a Abandonment) bool {
-	return !a.hasTime() && a.Version > d.getCommandVersion(abandonmentDatingSubject)
+	return (!a.hasTime() || a.Version < d.getCommandVersion(finalizationSubject)) && a.Version > d.getCommandVersion(abandonmentDatingSubject)
 }
 
-// HasUndatedAbandonment reports whether GetAbandonmentTime omits an Abandonment, because v0.1.1 or an earlier release has recorded it.
+// HasUndatedAbandonment reports whether GetAbandonmentTime omits an Abandonment, because v0.1.1 or an earlier release has recorded it,
+// or a finalization has asked for a new date.
 func (d *Directory) HasUndatedAbandonment() bool {
 	return slices.ContainsFunc(d.Abandonments, d.isUndated)
 }
@@ -72,8 +73,18 @@ func (d *Directory) DateAbandonments(now hlc.Timestamp) *Directory {
 	return next
 }
 
-// GetLateAbandonmentTime returns the time that DateAbandonments has stored, or zero. Feeds may have passed such an abandonment long before.
-func (d *Directory) GetLateAbandonmentTime() hlc.Timestamp { return d.getValue(abandonmentTimeSubject) }
+// GetLateAbandonmentTime returns the time at which the records of v0.1.1 were dated, or zero. Feeds may have passed such an abandonment long before.
+func (d *Directory) GetLateAbandonmentTime() hlc.Timestamp {
+	if stored := d.getValue(lateTimeSubject); stored != 0 {
+		return stored - 1
+	}
+	return d.getValue(abandonmentTimeSubject)
+}
+
+// HasLateAbandonmentTime reports whether GetLateAbandonmentTime covers every record of v0.1.1.
+func (d *Directory) HasLateAbandonmentTime() bool {
+	return d.getValue(lateTimeSubject) != 0 || !d.HasUndatedAbandonment()
+}
 
 // EndPositionsOfEarlierReleases ends every feed position if an earlier release has recorded the latest abandonment, because a feed
 // may have passed that on nodes of v0.1.1. d is a successor that is not published yet, and whose version excludes that release.
@@ -81,10 +92,12 @@ func (d *Directory) EndPositionsOfEarlierReleases() {
 	if d.GetHistoryID(d.Version) == d.GetHistoryID(d.getCommandVersion(offsetRecordSubject)) {
 		return
 	}
-	// Without another offset, the records of v0.1.1 become undated again.
-	if !d.advanceNodeIDOffset() && d.getCommandVersion(abandonmentDatingSubject) != 0 {
-		d.putValue(abandonmentDatingSubject, 0)
+	if !d.HasUndatedAbandonment() {
+		d.putValue(lateTimeSubject, d.GetLateAbandonmentTime()+1)
 	}
+	// A converted time has no node bits, so it needs a date that follows the end of every node's feeds.
+	d.putValue(abandonmentDatingSubject, 0)
+	d.putCommand(finalizationSubject)
 }
 
 // EndEarlierTimestamps completes the unpublished result of RecordAbandonment.

@@ -176,7 +176,7 @@ func (c *Cluster) WaitUntilFinalized(observer *Host) error {
 	}
 	for deadline := c.now + inspectionTimeout; ; {
 		status, err := c.GetUpgradeStatus(observer)
-		if err != nil || !slices.ContainsFunc(status.Nodes, isBehind) {
+		if err != nil || (!slices.ContainsFunc(status.Nodes, isBehind) && status.State != parakvv1.UpgradeState_UPGRADE_STATE_FINALIZING) {
 			return err
 		}
 		if c.now >= deadline {

@@ -14,4 +14,13 @@ The simulation takes deletions from the replicas' stores, which also checks the 
 
 **Tests.** `TestAbandonmentKeepsTheTimestampOfARecentDeletion`. `TestAbandonmentSeedsKeepEveryGuarantee` abandons a dead node in every fourth seed, and is what found the bug.
 
-**Cost.** After a rollback to v0.1.1, a read at a converted time before the abandonment succeeds, with the rows that survived.
+## A rollback
+
+The fix has a cost, which a model that wrote none of the code then showed on processes. After a rollback to v0.1.1, a read at a converted time before the abandonment succeeds, with the rows that survived.
+That is open. It needs a rollback to a release that behaves so after its own abandonments, whereas the old bug followed every abandonment. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Raise the horizon at cluster version 1 | It brings the old bug back there |
+| Store a raised horizon for v0.1.1, and the true one under another key | v0.1.1 can import a copy that lacks rows between the two, and leaves both keys unchanged. The next upgrade would then lower the horizon over missing rows |
+| Raise the time of `HistoryStart`, which v0.1.1 checks | The ages of restored rows are derived from it |

@@ -7,8 +7,11 @@
 | A snapshot or feed that began after `upgrade finalize` had returned failed with `HISTORY_EXPIRED` | The finalization only removed the date, and a later change stored the new one | `TestSnapshotDirectlyAfterTheFinalizationStaysValid` |
 | A feed that had passed an abandonment of v0.1.2 on nodes of v0.1.1 kept running | Only records without a time were dated again | `TestFinalizationEndsTheRunningFeedsAfterAnAbandonmentThatMayHaveBeenBesideV011` |
 
-**Fix.** If an earlier release has recorded the latest abandonment, the change that activates version 2 also advances the [node ID offset](abandonment-time-precedes-lost-commits.md).
-That is one step, and needs no date. A cluster with too many node IDs for an offset still dates again, and its state is `FINALIZING` until then.
+**First fix.** The change that activates version 2 advanced the [node ID offset](abandonment-time-precedes-lost-commits.md) instead of asking for a date. A model that wrote none of the code
+showed that this was a regression: a consumer whose position is a converted time has no node bits, and kept a lost transfer.
+
+**Fix.** If an earlier release has recorded the latest abandonment, that change makes all abandonments undated. The state is `FINALIZING` until the new date, which also advances the offset.
+The first date is kept for the marks of backups. `TestFinalizationEndsAPositionThatIsATime` failed without it, and the finder's script passes.
 `TestFinalizationEndsNoFeedAfterAnAbandonmentOfThisRelease` covers the other case.
 
 **Cost.** The directory does not say which releases ran beside v0.1.2. So the finalization ends the feeds and snapshots after every abandonment that v0.1.2 or v0.2.0 recorded at version 1.

@@ -23,3 +23,6 @@ On processes, the backup and a consumer of v0.1.1 ended with the first upgraded 
 **Cost.** The mark can be needless: if the abandonment of v0.1.1 precedes the whole backup, or if the backup ends at a lost commit from clocks that were ahead. Its restore then needs `--until`.
 
 **What remains.** A location has no mark until this release's backup command has run against the upgraded cluster. Nothing else has the evidence.
+
+**Wrong advice.** The error first advised any time before the log line of the abandonment. A model that wrote none of the code followed that on six nodes, and restored halves of transfers in 3 of 3 runs.
+The histories meet where the feed stalled, so the error and the guide now name the recovery point from before the outage. Its control with a time before the crash was right in every run.

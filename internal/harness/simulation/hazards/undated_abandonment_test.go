@@ -1,10 +1,13 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
@@ -119,4 +122,44 @@ func TestSnapshotDirectlyAfterTheFinalizationStaysValid(t *testing.T) {
 	s.runFor(detectionPeriod)
 	s.submitGetAt(snapshot, bob).requireRows("bob=100")
 	s.openFeed(snapshot).requireTransactions(s.commitBatch(makeAdd(bob, 1)), "bob=101")
+}
+
+// A converted time has no node bits, so only a later date ends it.
+func TestFinalizationEndsAPositionThatIsATime(t *testing.T) {
+	for name, hasTime := range map[string]bool{"v0.1.1": false, "v0.1.2": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+			s.installRelease(true, s.cluster.Hosts...)
+			historyID := uint64(oddHistoryID)
+			if hasTime {
+				historyID = directory.MakeHistoryID(s.readClusterTime(), 0)
+			}
+			s.recordAbandonmentAsEarlierRelease(nil, historyID)
+			s.runFor(detectionPeriod)
+			position, lateTime := s.readClusterTime()|hlc.MaxNodeID, s.observer.GetNode().GetDirectory().GetLateAbandonmentTime()
+			s.runFor(quietPeriod)
+
+			s.finalizeUpgrade()
+			s.openFeed(position).requireGap()
+			s.submitGetAt(position, bob).requireError(reasonHistoryExpired)
+			// A later one would mark the backups that began after the upgrade.
+			requireEqual(s, "late_abandonment_time", s.observer.GetNode().GetDirectory().GetLateAbandonmentTime(), lateTime)
+		})
+	}
+}
+
+// v0.1.1 accepts every converted time that is above its store's history horizon.
+func TestStoreRefusesATimeBeforeAnAbandonmentAfterARollback(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	abandoned, survivor, _ := s.getInitialMembers(bob)
+	crashHosts(abandoned)
+	before := s.readClusterTime()
+	s.runFor(quietPeriod)
+	s.abandonNode(s.observer, abandoned)
+	s.waitUntil("the store has the abandonment", func() bool { return survivor.GetHorizons().Change > before })
+	var violation error
+	if horizon := survivor.GetHorizons().History; horizon <= before {
+		violation = fmt.Errorf("history_horizon=%d does not exceed read_timestamp=%d", horizon, before)
+	}
+	testcheck.ExpectFailure(t, "After a rollback, v0.1.1 serves a time before an abandonment", violation)
 }
