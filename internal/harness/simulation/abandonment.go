@@ -104,7 +104,8 @@ func (c *Cluster) precedesAbandonment(failure *parakvv1.Error) bool {
 }
 
 func (h *Host) abandonNode(id kv.NodeID) {
-	h.cluster.abandonmentKnownAt = h.GetNode().ReadClusterTime().Add(abandonmentSpreadTime)
+	// The clocks of nodes that are not ready can differ by seconds, and the latest one dates the abandonment.
+	h.cluster.abandonmentKnownAt = max(h.cluster.abandonmentKnownAt, h.GetNode().ReadClusterTime().Add(abandonmentSpreadTime))
 	h.GetNode().AbandonNode(id, func(err error) { h.cluster.tracer.writeLine("%v abandoned node=%d error=%v", h, id, err) })
 }
 

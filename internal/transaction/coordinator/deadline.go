@@ -27,9 +27,10 @@ func (c *Coordinator) getMinCommitTimeout() time.Duration {
 }
 
 // isAwaitingSyncs reports whether a staged commit may only be waiting for its syncs. An abort would wait for later ones.
+// After a wait for a lock, its syncs may have only begun.
 func (t *transaction) isAwaitingSyncs() bool {
 	_, syncTime := t.context.Liveness.GetCommandTime()
-	return t.getState() == commitstate.Staged && t.context.Now-t.stageStartedAt < syncTime && !t.calls.IsWaiting()
+	return t.getState() == commitstate.Staged && t.context.Now-t.stageStartedAt < syncTime && !t.hasWaited
 }
 
 // convertToMonotonic returns the monotonic time at which cluster time reaches timestamp.

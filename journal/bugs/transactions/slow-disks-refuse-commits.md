@@ -24,3 +24,10 @@ reached this limit was aborted, although the abort waited for later syncs than t
 
 `TestCommitOnSlowDisksSucceedsWithATwofoldTimeout` was the expected failure. `TestNoCommitOnSlowDisksIsRefusedWithATimeoutOfFourSyncs` failed without the fix.
 `TestEveryCommitGetsADefiniteResponseWithinItsTimeout` still bounds the responses on disks with random syncs.
+
+## A late response after a lock wait
+
+**Found by** a model that wrote none of the code, testing this fix. With syncs of 600 ms and a gRPC deadline of 2 s, about a tenth of the contended commits responded after it, which is ambiguous.
+
+A commit whose lock wait had just ended counted as awaiting its syncs, although they had only begun. It was aborted later, and the abort needed two more. The exception now applies only to a transaction that has never waited.
+`TestCommitThatHasWaitedForALockOnSlowDisksRespondsWithinItsTimeout` failed without that.

@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -78,5 +79,25 @@ func TestNoCommitOnSlowDisksIsRefusedWithATimeoutOfFourSyncs(t *testing.T) {
 				commit.requireLatency(0, timeout)
 			}
 		})
+	}
+}
+
+// Such a commit's syncs begin only when it gets its lock.
+func TestCommitThatHasWaitedForALockOnSlowDisksRespondsWithinItsTimeout(t *testing.T) {
+	const syncDelay, timeout = 600 * time.Millisecond, 2 * time.Second
+	s := startSlowScript(t)
+	for _, host := range s.cluster.Hosts {
+		host.FixedSyncDelay = syncDelay
+		s.heals = append(s.heals, func() { host.FixedSyncDelay = 0 })
+	}
+	s.runFor(10 * time.Second)
+	var commits []call
+	for ; len(commits) < 200; s.runFor(37 * time.Millisecond) {
+		key := fmt.Sprintf("%s/%d", bob, len(commits)%20)
+		commits = append(commits, s.submitTimedCommit(true, timeout, operations{makePut(fmt.Sprintf("%s/%d", alice, len(commits)), "1"), makePut(key, "1")}))
+	}
+	for _, commit := range commits {
+		commit.awaitResponse()
+		requireBelow(s.script, "latency", commit.Completed-commit.Submitted, timeout)
 	}
 }
