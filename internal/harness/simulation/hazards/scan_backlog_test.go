@@ -91,10 +91,12 @@ func TestRolledBackTransactionsLeaveTheScanQueueAndItsSlots(t *testing.T) {
 func TestScansInTransactionsThatWaitForALockKeepNoSlot(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{ShardCount: 1})
 	s.beginLongTransaction(s.coordinator, carol).submitWrites(makePut(carol+"/locked", "1")).awaitSuccess()
+	var blocked call
 	for range 200 {
-		s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol + "/locked")})
+		blocked = s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol + "/locked"), ForUpdate: true})
 	}
 	s.runFor(quietPeriod)
+	requireEqual(s, "is_done", blocked.IsDone(), false)
 	s.beginTransaction(s.observer, carol).submitScan(&parakvv1.ScanRequest{Span: makePrefixSpan(carol + "/other")}).requireLatency(0, 20*time.Millisecond)
 }
 
