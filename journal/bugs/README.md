@@ -379,6 +379,9 @@ The [design decisions](../README.md) have their own index.
 - [Python and TypeScript never committed a scan of a hot span](clients/python-and-typescript-retries-take-no-lock.md)
 - [Python committed twice after an error in a signal handler](clients/python-commits-twice-after-a-handler-error.md)
 - [A Python or TypeScript batch committed after its ambiguous error](clients/id-deadline-outlasts-the-timeout.md)
+- [Python reported an uncommitted transaction as committed](clients/empty-response-counts-as-a-result.md)
+- [Open transactions exhausted a proxy's streams](clients/open-transactions-exhaust-a-proxys-streams.md)
+- [A failed TypeScript constructor crashed its process later](clients/failed-typescript-constructor-crashes-later.md)
 - [Python with TLS stayed slow behind a name with silent addresses](clients/python-retries-silent-addresses.md)
 - [Stream resets misled nginx and HAProxy](clients/stream-resets-mislead-http2-proxies.md)
 - [`parakvtest`, `dev` and `demo` left run records behind](clients/temporary-clusters-leave-run-records.md)

@@ -1,0 +1,18 @@
+# Open transactions exhausted a proxy's streams
+
+**Found by** a model that wrote none of the code, testing the clients behind proxies. It ran on v0.2.0.
+
+**Symptom.** Behind nginx or HAProxy in HTTP/2 mode, a TypeScript or Python client with 400 open transactions committed about a tenth of what it did with a higher stream limit, and 24 to 44% of its transactions timed out.
+
+**Cause.** Each endpoint had one connection, of which those proxies permit 128 and 100 streams. Each transaction holds one. Nested reads and the probe waited in the gRPC library for streams that only those transactions could free.
+
+**Fix.** A connection carries at most 90 calls. Further ones start on up to 45 overflow connections to the same endpoint, which close 5 s after their last call has started, if it has ended.
+Each has its own probe, because a TCP balancer may give it another node. The choice is made when a call starts, because a TypeScript transaction selects its endpoint long before it opens a stream.
+
+**Rejected.** Documenting the proxies' settings leaves their defaults broken. Neither gRPC library exposes the peer's limit.
+
+**Test.** In `TestOpenTransactionsExceedTheStreamLimitOfAProxy`, 250 transactions must be open at once through a limit of 100. Without the fix, neither client got there within 20 s.
+
+**Cost and limit.** A client with over 90 calls per endpoint has more connections and probes, also without a proxy. A proxy that is set to fewer than 91 streams still has the bug.
+
+**The original script** then committed 10,768 and 12,035 transactions in TypeScript, and 5,038 and 4,119 in Python, behind nginx and HAProxy, and none failed (one run of 15 s each).
