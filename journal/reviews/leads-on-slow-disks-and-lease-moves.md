@@ -17,8 +17,19 @@ Each cell has the median latency and the failures of 100 scans.
 | Every 500 ms | 0.54 s, 0 | 0.49 s, 0 | 5.6 s, 0 | 6.8 s, 4 |
 | Every 250 ms | 3.9 s, 17 | 1.3 s, 11 | 7.8 s, 20 | 7.9 s, 5 |
 
-The cause was not traced. A fresh scan takes a new bound at each leaseholder, so it waits for later locks after each move, and keeping the bound needs a new field in its request.
-The larger scans also share the bulk lane. A leader keeps its lease for 2 s before it returns it, so only `TransferLease` reaches these rates.
+**Cause.** A fresh scan takes a new bound at each leaseholder, so it waits for later locks after each move. If that wait outlasts the lease, it starts again.
+A similar load showed it, with a move every 250 ms. The same scans without `is_limit_final` ask for clocks first, and those requests keep their bounds.
+
+| Scan | Limit | Mean latency | Failures of 100 | Deliveries per result |
+|---|--:|--:|--:|--:|
+| Fresh | 20 | 1.6 s | 0 | 11.3 |
+| Clocks first | 20 | 0.49 s | 0 | 1.7 |
+| Fresh | 1,000 | 6.3 s | 9 | 9.5 |
+| Clocks first | 1,000 | 0.74 s | 0 | 1.6 |
+
+**Open.** `TestWaitingScanIgnoresLaterLocksAfterALeaseMove` is an expected failure. Keeping the bound needs a new field in the request, and so a cluster version. A small scan also raises its own bound when it
+renews its timestamp. A fallback to clocks after a redirect needs no field, but would make the scan depend on the groups beyond its page. Neither was built.
+A leader keeps its lease for 2 s before it returns it, so only `TransferLease` reaches these rates.
 
 ## A stopped zone beside syncs of 150 ms
 
