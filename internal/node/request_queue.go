@@ -221,6 +221,9 @@ func (s *shard) tickAdmission() {
 	s.requests.window.Store(int64(state.Window))
 	s.requests.isOverloaded.Store(controller.IsOverloaded(s.context.Now))
 	s.requests.length.Store(int64(state.QueueLength))
+	if s.requests.controller.IsSaturated() {
+		s.coordinator.RecordBacklog()
+	}
 }
 
 func (s *shard) startQueuedRequests() {

@@ -66,6 +66,40 @@ sooner, but starves the clients of a closed loop.
 
 **Cost.** A limited page of up to 64 KiB, instead of 32 KiB, no longer yields to commits. A loop has about 80 scans in flight to one group, and more with longer rounds.
 
+## Gets of many keys
+
+The load is 2,200 transfers/s and 2,200 gets/s of 250 keys among 200 accounts, on three nodes with one core each, with a pause of 3 s. Each row is one run unless it says otherwise.
+Other processes took a varying part of those cores, so the constants are only roughly tuned.
+
+| Step | After the pause |
+|---|---|
+| v0.2.0 with unrelated fixes | 38 to 71% succeed in most seconds, at medians of 1 to 8 s |
+| A woken read resumes at its key, and a fresh read stops at the first version that it cannot return | No better. Reads take 6.2 s of CPU time in 4 s, against 2.9 s for more gets without a pause |
+| The slots of scans, which a wait for a lock frees; 128 or 20 of them | Worse: often below 30% succeed. The waiting gets are the backlog |
+| Slots that a get keeps while slow gets succeed | Worse. No get ends for 250 ms while the transfers' backlog drains, so all slots expire |
+| 32 slots that expire after 10 s | Nothing fails, and the backlog drains |
+| **32 slots that a get also keeps while the nodes are saturated** | Nothing fails for 19 s, and the backlog is gone after 14 s. Then 293 gets are refused |
+| 128 such slots | The backlog does not drain, and 5,192 gets are refused |
+| 12 such slots, 2 runs | The backlog does not drain, and 12,722 and 23,573 gets are refused |
+
+The final build has 32 slots, fewer further ones for a long round, and four times as many outside a backlog.
+
+The first wrong guess was that the cost could be made constant. A second round reads below newer versions, which takes a search of the write buffer instead of a hash lookup. The second repeated that of the scans: a slot that expires is a minimum rate of admission.
+
+**Correctness.** The queue only delays the start of a read, which has no timestamp until then. The position of a woken read only selects the lock to wait for: the read still responds only after one search of all its keys has found none,
+so a lock that returns from a handover cannot be missed. A fresh read pins a timestamp if any newest version is above a limit, so stopping at the first such version makes the same decision. The pinned timestamp is the same maximum over all keys,
+from lookups within one evaluation. No message changes.
+
+**Cost.** In a backlog, a loop has about 40 full gets in flight, and 130 with rounds of 50 ms. Otherwise it has four times as many. While the cluster is saturated, large gets of a stalled key keep their slots for 2 s, and delay other large gets.
+
+**The same mistake elsewhere,** from reading the code. None of these was measured or changed.
+
+| Request | At each wake-up |
+|---|---|
+| A get in a transaction | Resumes at its key too, but has no queue at the coordinator, because it may hold locks |
+| A Prepare, or a get for update | Searches from its first key to the first blocked one. From the second blocked key it claims all, so later transactions add no waits |
+| A validation, a clock read, or a scan's awaited piece | Searches its spans again. It waits only for locks up to a fixed bound, but a backlog has more of those |
+
 ## The check for the class
 
 `TestLoadRecoversAfterAFault` runs four loads with a pause, a zone's kill, slow disks and a threefold burst. All 16 cases pass, the slowest after 9.3 s. At 17f167f2, three cases of puts fail.

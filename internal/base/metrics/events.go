@@ -31,6 +31,8 @@ var (
 	RequestForwarded     = defineEvent("request_forwarded")
 	TransactionQueued    = defineEvent("transaction_queued")
 	ScanQueued           = defineEvent("scan_queued")
+	GetQueued            = defineEvent("get_queued")
+	ReadRechecked        = defineEvent("read_rechecked")
 	RequestShed          = defineEvent("request_shed")
 	BacklogPaced         = defineEvent("failover_backlog_paced")
 )

@@ -268,7 +268,7 @@ func (c *Coordinator) runAfter(delay time.Duration, run func()) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (c *Coordinator) IsIdle() bool {
-	return len(c.transactionOrder) == 0 && len(c.timers) == 0 && len(c.waitingReads) == 0 && len(c.scanQueues) == 0
+	return len(c.transactionOrder) == 0 && len(c.timers) == 0 && len(c.waitingReads) == 0 && len(c.scanQueues) == 0 && len(c.gets.waiting) == 0
 }
 
 // HasUnfinishedRequests is the opposite of IsIdle, except that it ignores the transactions that only keep their failure for a later step.
@@ -290,6 +290,7 @@ func (c *Coordinator) Tick() {
 	}
 	c.expireWaitingReads(&c.waitingReads)
 	c.tickScanQueues()
+	c.tickGetQueue()
 	c.conflictLimit.adjustIfDue(c.context.Now, c.context.Liveness.GetUnqueuedRoundTime())
 	timers := c.timers
 	c.timers = nil

@@ -37,6 +37,7 @@ type readBudget struct {
 	scanQueues []*scanQueue
 	// startedScanCount is the sum of their used slots.
 	startedScanCount int
+	gets             getQueue
 }
 
 type waitingRead struct {
@@ -108,16 +109,17 @@ func (r *reader) releaseReservation() {
 
 // HasStartableRead reports whether StartWaitingReads has work.
 func (c *Coordinator) HasStartableRead() bool {
-	return c.canGrantReservation() || slices.ContainsFunc(c.scanQueues, c.hasStartableScan)
+	return c.canGrantReservation() || c.hasStartableGet() || slices.ContainsFunc(c.scanQueues, c.hasStartableScan)
 }
 
 func (c *Coordinator) canGrantReservation() bool {
 	return len(c.waitingReads) > 0 && c.waitingReads[0].reader.canReserve()
 }
 
-// StartWaitingReads passes free reservations and scan slots on, in the order of arrival.
+// StartWaitingReads passes free reservations and slots on, in the order of arrival.
 func (c *Coordinator) StartWaitingReads() {
 	c.startWaitingScans()
+	c.startWaitingGets()
 	for c.canGrantReservation() {
 		next := c.waitingReads[0]
 		c.waitingReads[0], c.waitingReads = waitingRead{}, c.waitingReads[1:]
@@ -171,6 +173,7 @@ func (r *reader) endRead() {
 	r.releaseRows()
 	r.releaseReservation()
 	r.releaseScanSlot()
+	r.releaseGetSlot()
 	r.hasEnded = true
 }
 

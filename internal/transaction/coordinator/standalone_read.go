@@ -105,7 +105,7 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, r *reader) {
 		respond.fail(failure)
 		return
 	}
-	r.awaitTimestamp(timestamp, func() {
+	readRows := func() {
 		r.readKeys(wire.Read{Keys: keys, Timestamp: timestamp, Fresh: timestamp == 0}, func(result keyReadResult) {
 			response := &parakvv1.GetResponse{Rows: makeRows(len(keys)), ReadTimestamp: uint64(result.validThrough)}
 			if timestamp != 0 {
@@ -114,10 +114,12 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, r *reader) {
 			for index, key := range keys {
 				setRow(response.Rows[index], key, result.versions[index])
 			}
+			r.recordGetSuccess()
 			r.endRead()
 			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
 		})
-	})
+	}
+	r.awaitTimestamp(timestamp, func() { r.admitGet(len(keys), readRows) })
 }
 
 func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, r *reader) {

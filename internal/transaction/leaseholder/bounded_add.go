@@ -36,7 +36,7 @@ func (l *Leaseholder) declineAdd(r *request, prepare *wire.Prepare, write *kv.Wr
 		return false
 	}
 	at := min(r.evaluatedAt, lowestUndecided-1)
-	if at < l.findFreshTimestamp([][]byte{write.Key}, r.bound) {
+	if at < l.findFreshTimestamp([][]byte{write.Key}, readRows{}, r.bound) {
 		return false
 	}
 	version := l.applyCommits(write.Key, at, l.state.Get(write.Key, at))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/eventloop"
 	"github.com/lemonfield-pay/parakv/internal/transaction/locktable"
@@ -42,16 +43,18 @@ func (l *Leaseholder) evaluateRead(r *request, read *wire.Read, now hlc.Timestam
 	}
 	if r.isPinned {
 		at := max(r.bound, decidedThrough)
-		l.respondIfRetained(r, at, l.readVersions(r, read, at).makeResult(read, at))
+		l.respondIfRetained(r, at, l.readVersions(r, read, at, hlc.MaxTimestamp).makeResult(read, at))
 		return
 	}
-	rows := l.readVersions(r, read, hlc.MaxTimestamp)
-	newest := r.bound
-	for _, version := range rows.versions {
-		newest = max(newest, version.Timestamp)
+	// The newest versions are a snapshot only if none is above maxVersionTimestamp.
+	maxVersionTimestamp := lowestLockTimestamp - 1
+	if needsUniqueTimestamp {
+		maxVersionTimestamp = min(maxVersionTimestamp, decidedThrough)
 	}
-	if lowestLockTimestamp <= newest || (needsUniqueTimestamp && newest > decidedThrough) {
-		fresh := l.findFreshTimestamp(read.Keys, r.bound)
+	rows := l.readVersions(r, read, hlc.MaxTimestamp, maxVersionTimestamp)
+	newest := max(r.bound, rows.newestTimestamp)
+	if newest > maxVersionTimestamp {
+		fresh := l.findFreshTimestamp(read.Keys, rows, r.bound)
 		if needsUniqueTimestamp && fresh > r.bound {
 			fresh = max(fresh, now)
 		}
@@ -82,7 +85,7 @@ func (l *Leaseholder) readAtTimestamp(r *request, read *wire.Read) {
 		return
 	}
 	progress.versions = slices.Grow(progress.versions, len(remaining))
-	isFull := l.appendVersions(&progress.readRows, keys, read.Timestamp, l.limitResultBytes(r, read.MaxResultBytes))
+	isFull := l.appendVersions(&progress.readRows, keys, read.Timestamp, hlc.MaxTimestamp, l.limitResultBytes(r, read.MaxResultBytes))
 	if len(progress.versions) < len(read.Keys) && !isFull {
 		l.pauseRequest(r, new(progress))
 	} else {
@@ -92,11 +95,14 @@ func (l *Leaseholder) readAtTimestamp(r *request, read *wire.Read) {
 
 // findFreshTimestamp returns a timestamp at which keys have every commit that was acknowledged before a read
 // arrived at bound. It requires the outcomes of all locks up to bound. A lock above bound was taken after that
-// arrival, so the read may omit its commit.
-func (l *Leaseholder) findFreshTimestamp(keys [][]byte, bound hlc.Timestamp) hlc.Timestamp {
-	timestamp := bound
-	for _, key := range keys {
-		timestamp = max(timestamp, l.state.PeekVersion(key, hlc.MaxTimestamp).Timestamp, l.locks.FindLastCommitTimestamp(key, bound))
+// arrival, so the read may omit its commit. rows has the newest versions of the first keys.
+func (l *Leaseholder) findFreshTimestamp(keys [][]byte, rows readRows, bound hlc.Timestamp) hlc.Timestamp {
+	timestamp := max(bound, rows.newestResolvedTimestamp)
+	for index, key := range keys {
+		if index >= len(rows.versions) {
+			timestamp = max(timestamp, l.state.PeekVersion(key, hlc.MaxTimestamp).Timestamp)
+		}
+		timestamp = max(timestamp, l.locks.FindLastCommitTimestamp(key, bound))
 	}
 	return timestamp
 }
@@ -127,33 +133,79 @@ func (l *Leaseholder) reserveKeys(r *request, keys [][]byte, now hlc.Timestamp) 
 	return true
 }
 
-// blockOnKeys asks about the locks of all keys at once, and waits for one.
+// keyWait is the progress of a read through the locks of its keys. It waits for them from the last key to the first.
+type keyWait struct {
+	// remainingCount is zero, or the number of keys up to and including the one that blocks the read.
+	remainingCount int
+	// visitedAllAt is the evaluatedAt of the latest visit of all blockers.
+	visitedAllAt hlc.Timestamp
+}
+
+// blockOnKeys asks about the locks of all keys at once, and waits for one. It returns false only
+// after one search of all keys has found no blocker, so r.keyWait cannot affect a result.
 func (l *Leaseholder) blockOnKeys(r *request, keys [][]byte, bound hlc.Timestamp) (lowestLockTimestamp hlc.Timestamp, blocked bool) {
+	if l.continueKeyWait(r, keys, bound) {
+		return 0, true
+	}
+	if r.hasWaited {
+		l.Context.Metrics.Count(metrics.ReadRechecked)
+	}
 	for {
 		var blocker *locktable.Owner
-		var blockedKey []byte
 		lowestLockTimestamp = hlc.MaxTimestamp
-		for _, key := range keys {
+		r.keyWait = keyWait{}
+		for index, key := range keys {
 			owner, lockTimestamp := l.locks.FindReadBlocker(r.Owner, key, bound)
 			if lowestLockTimestamp = min(lowestLockTimestamp, lockTimestamp); owner != nil {
-				blocker, blockedKey = owner, key
+				blocker, r.keyWait.remainingCount = owner, index+1
 			}
 		}
+		if blocker == nil {
+			return lowestLockTimestamp, false
+		}
+		if !l.askCoordinators(r, blocker, false) {
+			l.waitForKey(r, blocker, keys, bound)
+			return 0, true
+		}
+	}
+}
+
+// continueKeyWait reports whether a woken read waits for a further commit. It resumes at the key that blocked the read, so
+// the number of waits does not multiply the cost of its keys. An open writer ends it: the read may have to ask all of them again.
+func (l *Leaseholder) continueKeyWait(r *request, keys [][]byte, bound hlc.Timestamp) bool {
+	wait := &r.keyWait
+	wait.remainingCount = min(wait.remainingCount, len(keys))
+	for wait.remainingCount > 0 {
+		blocker, _ := l.locks.FindReadBlocker(r.Owner, keys[wait.remainingCount-1], bound)
 		switch {
 		case blocker == nil:
-			return lowestLockTimestamp, false
-		case l.askCoordinators(r, blocker, false):
-			continue
-		case r.Owner == nil:
-			l.beginWait(r, blocker, blockedKey)
-			l.locks.BlockRead(&r.Waiter, blocker, blockedKey, bound)
-		default:
-			l.block(r, blocker, blockedKey, noClaim)
-			if visit := l.makeBlockerVisitor(r); visit != nil {
-				l.locks.VisitKeyBlockers(r.Owner, keys, bound, visit)
-			}
+			wait.remainingCount--
+		case r.PassesOpenWriters && !l.findParticipant(blocker.Transaction.ID).isStaged:
+			return false
+		case !l.askCoordinators(r, blocker, false):
+			l.waitForKey(r, blocker, keys, bound)
+			return true
 		}
-		return 0, true
+	}
+	return false
+}
+
+// waitForKey makes the read wait for blocker's lock on the last key that remains in r.keyWait.
+func (l *Leaseholder) waitForKey(r *request, blocker *locktable.Owner, keys [][]byte, bound hlc.Timestamp) {
+	wait := &r.keyWait
+	key := keys[wait.remainingCount-1]
+	if r.Owner == nil {
+		l.beginWait(r, blocker, key)
+		l.locks.BlockRead(&r.Waiter, blocker, key, bound)
+		return
+	}
+	l.block(r, blocker, key, noClaim)
+	if r.PassesOpenWriters && wait.visitedAllAt != 0 && r.evaluatedAt.Sub(wait.visitedAllAt) < retryInterval {
+		return
+	}
+	if visit := l.makeBlockerVisitor(r); visit != nil {
+		wait.visitedAllAt = r.evaluatedAt
+		l.locks.VisitKeyBlockers(r.Owner, keys, bound, visit)
 	}
 }
 
@@ -185,6 +237,8 @@ type readRows struct {
 	// valueBytes is the size of their values, and pieceBytes their eventloop.CountPieceBytes.
 	valueBytes, pieceBytes int
 	omittedValueBytes      int
+	// newestTimestamp is the highest timestamp of the versions, and newestResolvedTimestamp the same without the commits that still hold locks.
+	newestTimestamp, newestResolvedTimestamp hlc.Timestamp
 }
 
 func (rows readRows) makeResult(read *wire.Read, validThrough hlc.Timestamp) *wire.ReadResult {
@@ -193,17 +247,19 @@ func (rows readRows) makeResult(read *wire.Read, validThrough hlc.Timestamp) *wi
 	return result
 }
 
-func (l *Leaseholder) readVersions(r *request, read *wire.Read, at hlc.Timestamp) readRows {
+func (l *Leaseholder) readVersions(r *request, read *wire.Read, at, maxVersionTimestamp hlc.Timestamp) readRows {
 	rows := readRows{versions: make([]kv.Version, 0, len(read.Keys))}
-	l.appendVersions(&rows, read.Keys, at, l.limitResultBytes(r, read.MaxResultBytes))
+	l.appendVersions(&rows, read.Keys, at, maxVersionTimestamp, l.limitResultBytes(r, read.MaxResultBytes))
 	return rows
 }
 
 // appendVersions stops once rows have maxBytes or fill a piece, and before a value above maxBytes, which it does not copy.
-func (l *Leaseholder) appendVersions(rows *readRows, keys [][]byte, at hlc.Timestamp, maxBytes int) (isFull bool) {
+// It also stops after a version above maxVersionTimestamp.
+func (l *Leaseholder) appendVersions(rows *readRows, keys [][]byte, at, maxVersionTimestamp hlc.Timestamp, maxBytes int) (isFull bool) {
 	l.prefetchReads(keys)
 	for _, key := range keys {
-		version := l.applyCommits(key, at, l.state.PeekVersion(key, at))
+		resolved := l.state.PeekVersion(key, at)
+		version := l.applyCommits(key, at, resolved)
 		if len(version.Value) > maxBytes {
 			rows.omittedValueBytes = len(version.Value)
 			return true
@@ -212,7 +268,9 @@ func (l *Leaseholder) appendVersions(rows *readRows, keys [][]byte, at hlc.Times
 		rows.versions = append(rows.versions, version)
 		rows.valueBytes += len(version.Value)
 		rows.pieceBytes += eventloop.CountPieceBytes(key, version.Value)
-		if rows.valueBytes >= maxBytes || rows.pieceBytes >= l.Context.PieceBytes {
+		rows.newestTimestamp = max(rows.newestTimestamp, version.Timestamp)
+		rows.newestResolvedTimestamp = max(rows.newestResolvedTimestamp, resolved.Timestamp)
+		if rows.valueBytes >= maxBytes || rows.pieceBytes >= l.Context.PieceBytes || version.Timestamp > maxVersionTimestamp {
 			return true
 		}
 	}

@@ -59,6 +59,8 @@ type request struct {
 	pieces *pieceProgress
 	// deletion is set if the leaseholder has started the request itself, as the Prepare of that deletion.
 	deletion *deletion
+	// keyWait is for a wire.Read.
+	keyWait keyWait
 	// scanPass is for a wire.Scan.
 	scanPass scanPass
 }
