@@ -245,6 +245,9 @@ def run_request(client: parakv.Client, request: Message) -> Message:
         case "pass_silent_addresses":
             port = int(json.loads(sys.argv[1])["endpoints"][0].rpartition(":")[2])
             host_names.check_silent_addresses_are_tried_once(create_client, port)
+        case "leave_failed_address":
+            port = int(json.loads(sys.argv[1])["endpoints"][0].rpartition(":")[2])
+            host_names.check_failed_address_is_left(create_client, port)
         case "trace_calling_thread":
             interrupts.check_grpcio_stays_off_the_calling_thread(client, decode_keys(request)[0])
         case _:

@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
+	"fmt"
 	"math/big"
 	"net"
 	"os"
@@ -108,14 +109,20 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 		scan := request{Call: "scan_with_profile", Start: e.prefix, End: e.prefix + "z"}
 		e.checkEqual("the scan", e.runRequest(e.subject.startDriver(e, config), scan).Rows, rows)
 	}
-	cases["silentAddressesOfAHostName"] = func(e environment) {
-		e.requireLanguage("python")
-		if runtime.GOOS != "linux" {
-			e.Skip("the case needs the loopback addresses 127.0.0.2 and 127.0.0.3")
-		}
+	connectByName := func(e environment) driver {
 		config, _ := e.startServer(serverIdentity{role: node, address: "localhost"}, callTimeout)
 		config.Endpoints[0] = strings.Replace(config.Endpoints[0], address, "localhost", 1)
-		e.runRequest(e.subject.startDriver(e, config), request{Call: "pass_silent_addresses"})
+		return e.subject.startDriver(e, config)
+	}
+	cases["accepts/hostName"] = func(e environment) { e.runRequest(connectByName(e), makeGet(e.prefix)) }
+	for name, call := range map[string]string{"silentAddressesOfAHostName": "pass_silent_addresses", "failedAddressOfAHostName": "leave_failed_address"} {
+		cases[name] = func(e environment) {
+			e.requireLanguage("python")
+			if runtime.GOOS != "linux" {
+				e.Skip("the case needs the loopback addresses 127.0.0.2 and 127.0.0.3")
+			}
+			e.runRequest(connectByName(e), request{Call: call})
+		}
 	}
 	cases["expiresWhileConnected"] = func(e environment) {
 		config, _ := e.startServer(serverIdentity{role: node, address: address, lifetime: 4 * time.Second}, 2*time.Second)
@@ -203,7 +210,11 @@ func (e environment) startServer(identity serverIdentity, timeout time.Duration)
 		checkNoError(e, err)
 		certificates = append(certificates, &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key})
 	}
-	proxy := &tcpProxy{TLS: &tls.Config{NextProtos: []string{"h2"}, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	proxy := &tcpProxy{TLS: &tls.Config{NextProtos: []string{"h2"}, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		// A load balancer may route by this name.
+		if len(names) > 0 && hello.ServerName != identity.address {
+			return nil, fmt.Errorf("server_name=%q, expected %q", hello.ServerName, identity.address)
+		}
 		handshakeIndex := handshakeCount.Add(1) - 1
 		if len(identity.turns) > 0 {
 			handshakeIndex = identity.turns[min(handshakeIndex, int64(len(identity.turns)-1))]

@@ -10,4 +10,18 @@
 
 **Test.** `silentAddressesOfAHostName` of `TestClientsAcceptOnlyUnrevokedNodes` failed without it.
 
-**Cost.** A client stays on one address of a name until that fails, as it stayed on the first before.
+**Cost.** A client stays on one address of a name until that fails.
+
+## Two regressions of that fix
+
+A model that wrote none of the code found both, testing the fix. No release has them.
+
+| Symptom | Cause | Fix | Case that failed without it |
+|---|---|---|---|
+| No call passed a load balancer that routes by server name | grpcio sends its name override as the server name, and that had the port | The override is the host | `accepts/hostName`, whose server refuses another name |
+| A client never left an isolated node behind a name with several addresses | Only a failed handshake lowered an address's rank | An address ranks first only after the check of its role, and last once a probe fails there | `failedAddressOfAHostName` |
+
+The first version of the second fix blamed the address for every failed probe, and failed `silentAddressesOfAHostName`. A probe also fails when its connection closes, and after it has waited for the
+handshakes of other addresses. Only an open connection that has had its address for 750 ms now lowers the rank.
+
+**Cost.** After a silence of 750 ms, a client tries the name's silent addresses again before it returns to that one.

@@ -11,9 +11,9 @@ from typing import Any
 
 import grpc
 
-from parakv._call_limits import MAX_MESSAGE_BYTES, CallLimits
+from parakv._call_limits import MAX_MESSAGE_BYTES, SILENCE_TIMEOUT_SECONDS, CallLimits
 from parakv._errors import RequestError, convert_status
-from parakv._tls import CONNECT_TIMEOUT_SECONDS, Server, TlsIdentity, Verification
+from parakv._tls import CONNECT_TIMEOUT_SECONDS, Server, TlsIdentity, Verification, split_endpoint
 from parakv._worker import Worker
 
 _REPEATED_VERIFICATION_DELAY_SECONDS = 0.1
@@ -60,6 +60,7 @@ class Channel:
         self._servers: frozenset[Server] = frozenset()
         # With TLS, the address that has responded. grpcio would try those of a host name in turn.
         self._address = endpoint
+        self._address_selection_time = time.monotonic()
         self._has_response = False
         # The handle is None while a call waits for the verification.
         self._handle_by_call: dict[Call, Any] = {}
@@ -109,6 +110,13 @@ class Channel:
                 self._disconnect(refusal)
                 return
 
+    def demote_address(self) -> None:
+        """Make new channels try the other addresses of a host name first, after a failed probe."""
+        # A probe also fails at close(), and after waiting for the handshakes of other addresses.
+        is_attributable = time.monotonic() - self._address_selection_time >= SILENCE_TIMEOUT_SECONDS
+        if self._identity is not None and is_attributable and not self.is_closed:
+            self._identity.demote_address(self._address)
+
     def close(self) -> None:
         self.is_closed = True
         self._disconnect("the connection is closed")
@@ -136,8 +144,9 @@ class Channel:
         try:
             if isinstance(result, Exception):
                 raise result
+            if result.address != self._address:
+                self._address, self._address_selection_time = result.address, time.monotonic()
             self._servers = identity.add_servers(self._endpoint, result.servers)
-            self._address = result.address
         except Exception as error:
             self._disconnect(f"endpoint={self._endpoint}: {error}")
         for call, metadata in waiting_calls:
@@ -149,7 +158,9 @@ class Channel:
             return grpc.insecure_channel(self._endpoint, _CHANNEL_OPTIONS)
         trusted_pem = "".join(server.certificate_pem for server in self._servers).encode()
         credentials = grpc.ssl_channel_credentials(trusted_pem, self._identity.key_pem, self._identity.certificate_pem)
-        name_options = [("grpc.ssl_target_name_override", self._endpoint), ("grpc.default_authority", self._endpoint)]
+        # The override is also the server name of the handshake, which has no port.
+        host, _ = split_endpoint(self._endpoint)
+        name_options = [("grpc.ssl_target_name_override", host), ("grpc.default_authority", self._endpoint)]
         return grpc.secure_channel(self._address, credentials, [*_CHANNEL_OPTIONS, *name_options])
 
     def _send_call(self, call: Call, metadata: list[tuple[str, str]]) -> None:

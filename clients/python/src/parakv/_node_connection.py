@@ -167,6 +167,8 @@ class NodeConnection:
 
     def _set_serving(self, is_serving: bool) -> None:
         self.is_serving, self._has_failed = is_serving, not is_serving
+        if not is_serving:
+            self._channel.demote_address()
 
     def _select_connection(self) -> "NodeConnection":
         """Return this connection, or an overflow connection if this one has no stream for another call."""

@@ -36,6 +36,12 @@ class Verification(NamedTuple):
     address: str
 
 
+def split_endpoint(endpoint: str) -> tuple[str, str]:
+    """Return the host, without the brackets of an IPv6 address, and the port."""
+    host, _, port = endpoint.rpartition(":")
+    return host.strip("[]"), port
+
+
 class TlsIdentity:
     """The files of one directory, of which only ca.crl is read again. Only the worker may change what it trusts."""
 
@@ -49,7 +55,7 @@ class TlsIdentity:
         self._context.load_verify_locations(cadata=(directory / "ca.crt").read_bytes().decode("ascii", "ignore"))
         self._context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
         self._servers_by_endpoint: dict[str, frozenset[Server]] = {}
-        # The time of each address's latest attempt, or -inf from a success until the next failure.
+        # The time of each address's latest attempt or failure, or -inf from a verification until the next failure.
         self._attempt_time_by_address: dict[str, float] = {}
         self._list_path = directory.absolute() / "ca.crl"
         self._list_content: bytes | None = None
@@ -89,6 +95,10 @@ class TlsIdentity:
                 return f"the certificate with serial={member.serial:X} is revoked in ca.crl"
         return "the server's certificate has expired" if time.time() > server.expiry_time else ""
 
+    def demote_address(self, address: str) -> None:
+        """Make address the last one of its host name that a verification tries."""
+        self._attempt_time_by_address[address] = time.monotonic()
+
     def _load_revocations(self) -> None:
         content = self._list_path.read_bytes()
         if content != self._list_content:
@@ -97,9 +107,8 @@ class TlsIdentity:
             self._list_content = content
 
     def _connect(self, endpoint: str) -> tuple[ssl.SSLSocket, str]:
-        """Try an address that has responded first, and those with a failed or unfinished handshake last."""
-        host, _, port = endpoint.rpartition(":")
-        host = host.strip("[]")
+        """Try an address that has responded first, and those that have failed or have an unfinished handshake last."""
+        host, port = split_endpoint(endpoint)
         ip_by_address = {
             f"[{ip}]:{port}" if family == socket.AF_INET6 else f"{ip}:{port}": str(ip)
             for family, *_, (ip, *_) in socket.getaddrinfo(host, int(port), type=socket.SOCK_STREAM)
@@ -107,17 +116,15 @@ class TlsIdentity:
         while ip_by_address:
             address = min(ip_by_address, key=lambda address: self._attempt_time_by_address.get(address, -1))
             if self._attempt_time_by_address.get(address) != -math.inf:
-                self._attempt_time_by_address[address] = time.monotonic()
+                self.demote_address(address)
             try:
                 with socket.create_connection(
                     (ip_by_address.pop(address), int(port)), CONNECT_TIMEOUT_SECONDS
                 ) as plain:
-                    secured = self._context.wrap_socket(plain, server_hostname=host)
+                    return self._context.wrap_socket(plain, server_hostname=host), address
             except OSError as error:
-                failure, self._attempt_time_by_address[address] = error, time.monotonic()
-            else:
-                self._attempt_time_by_address[address] = -math.inf
-                return secured, address
+                failure = error
+                self.demote_address(address)
         raise failure
 
     def _fetch_server(self, endpoint: str) -> tuple[Server, str]:
@@ -132,6 +139,8 @@ class TlsIdentity:
             value for name, value in attributes if name == "organizationalUnitName" and value.startswith("parakv-")
         ]
         if roles != ["parakv-node"]:
+            self.demote_address(address)
             raise ValueError(f"the server's certificate has {roles=}, expected parakv-node")
+        self._attempt_time_by_address[address] = -math.inf
         certificate_ids = tuple(get_certificate_id(ssl.PEM_cert_to_DER_cert(member)) for member in chain)
         return Server(chain[0], certificate_ids, ssl.cert_time_to_seconds(fields["notAfter"])), address
