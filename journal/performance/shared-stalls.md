@@ -88,6 +88,9 @@ The last second is 11 s after the stalls, 17 s after the pause and 16 s after th
 After the burst, two runs of the fixed build missed twice their first median. They moved no lease and their medians had already risen before the burst, so other work is the probable cause, which was not traced.
 A burst of twice the peak must fail requests, and a pause of 3 s leaves too little of a timeout of 5 s for its backlog.
 
+The final build had no quiet run at this size. In 11 runs, other work used the same cores and disk, and took up to 3 cores where that was measured. Three stalls already need the whole peak rate, so every run failed transfers:
+22,795 to 229,444, some until their end. Eight elected no leader, and three bursts still had one report of jitter each, with 6 to 14 elections.
+
 Sixty nodes at 50,000/s ran on a quiet machine, with PGO. No run of either build failed a transfer there.
 
 | Run | Build | p99, ms | Ratio to the syncs | Leaders elected | Stolen cores |
