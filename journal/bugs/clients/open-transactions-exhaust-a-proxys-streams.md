@@ -16,3 +16,4 @@ Each has its own probe, because a TCP balancer may give it another node. The cho
 **Cost and limit.** A client with over 90 calls per endpoint has more connections and probes, also without a proxy. A proxy that is set to fewer than 91 streams still has the bug.
 
 **The original script** then committed 10,768 and 12,035 transactions in TypeScript, and 5,038 and 4,119 in Python, behind nginx and HAProxy, and none failed (one run of 15 s each).
+With TLS behind HAProxy in TCP mode, while one node was paused and another killed, no transaction of either client failed, the stored counts matched, and the 6 overflow connections closed afterward.

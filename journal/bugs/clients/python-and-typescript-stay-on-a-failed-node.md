@@ -17,3 +17,11 @@ responses to later calls do not excuse it, so a probe that a proxy sent to the p
 
 **Cost and limits.** If a gRPC proxy sends a call, but no probe, to the paused node before it notices the pause, that call still
 waits for its timeout.
+
+Three fixes of that limit were considered, and none was built. The client cannot tell such a call from a lock wait or a slow download.
+
+| Option | Why not |
+|---|---|
+| Cancel an attempt at half of the timeout | A download or a lock wait that needs more than half would then fail every time |
+| Repeat the request beside the first | It halves the bandwidth of a slow download, and a later step of a transaction cannot move to another stream |
+| Use `Multiplex`, whose pings share the stream, as the Go client does | It would work, but replaces the transport of both clients |
