@@ -82,7 +82,18 @@ Other processes took a varying part of those cores, so the constants are only ro
 | 128 such slots | The backlog does not drain, and 5,192 gets are refused |
 | 12 such slots, 2 runs | The backlog does not drain, and 12,722 and 23,573 gets are refused |
 
-The final build has 32 slots, fewer further ones for a long round, and four times as many outside a backlog.
+The final build has 32 slots, fewer further ones for a long round, and four times as many outside a backlog. The machine's load average was 50 to 80 on 32 cores. Success is the share of the offered calls in each second.
+
+| Calls/s | Build | Lowest success after the pause | Failures of the two commonest kinds | End of the run |
+|--:|---|---|---|---|
+| 3,600 | Before | 13%; 38% | 14,795; 7,478 | Both collapsed 18 s after the pause |
+| 3,600 | Final | 77%; 95% | 3,765; 0 | A median of 0.6 s; recovered after 7 s |
+| 4,400 | Before, one run | 38% | 4,595 within 14 s | Collapsed |
+| 4,400 | Final | 71%; 83% | 7,167; 5,679 within 24 s | Medians of 237 and 13 ms |
+
+All but 31 of the final build's counted failures were refusals of large gets by their queue.
+
+**What remains.** With the queue full, the cluster serves only a little more than this load, so the backlog drains slowly and its oldest gets are refused. The search for an older version in the write buffer took 8 to 15% of the CPU time, and is the next cost to remove.
 
 The first wrong guess was that the cost could be made constant. A second round reads below newer versions, which takes a search of the write buffer instead of a hash lookup. The second repeated that of the scans: a slot that expires is a minimum rate of admission.
 
