@@ -33,3 +33,26 @@ func TestWallClocksThatWereSetBackDoNotDisableTheFastFailover(t *testing.T) {
 	c.runFor(2 * heartbeatInterval)
 	requireEqual(t, "promised_epoch", first.GetPromisedEpoch(leader.id), 0)
 }
+
+func TestRestartAfterSlowSyncsDoesNotAdvanceClusterTime(t *testing.T) {
+	c, first, second, _ := startTestCluster(t)
+	for range 100 {
+		first.ObserveSync(first.config.ReadMonotonic(), 4*time.Second, 0)
+	}
+	c.runFor(time.Second)
+	requireAtLeast(t, "ceiling_lead", first.GetDurableCeiling().Sub(first.config.Clock.Peek()), 7*time.Second)
+	c.restartNode(first)
+	delay := first.HoldClockForRestart()
+	first.setIsolated(true)
+	c.runFor(delay)
+	first.setIsolated(false)
+	c.runFor(time.Second)
+	requireAtLeast(t, "limit", maxRestartDelay, second.wallLead)
+}
+
+func TestRestartDoesNotWaitForAWallClockThatWasSetFarBack(t *testing.T) {
+	c, first, _, _ := startTestCluster(t)
+	first.wallClockOffset = -time.Hour
+	c.restartNode(first)
+	requireAtLeast(t, "limit", maxRestartDelay, first.HoldClockForRestart())
+}

@@ -163,7 +163,11 @@ func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
 // has reached that. The node must send nothing meanwhile, or each quick restart would step cluster time by the difference.
 func (t *Tracker) HoldClockForRestart() (delay time.Duration) {
 	clock := t.config.Clock.Peek()
-	lead := min(getUnixTime(clock)-time.Duration(t.config.ReadWallClock().UnixNano()), maxRestartDelay)
+	lead := getUnixTime(clock) - time.Duration(t.config.ReadWallClock().UnixNano())
+	// Failovers explain a lead up to maxWallLead. Slow syncs add to the ceiling, and only a wall clock that was set back adds more.
+	if excess := lead - maxRestartDelay - maxWallLead; excess <= 0 || excess > 2*maxToleratedSync {
+		lead = min(lead, maxRestartDelay)
+	}
 	if lead <= 0 {
 		return 0
 	}

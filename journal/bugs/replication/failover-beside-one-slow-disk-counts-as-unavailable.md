@@ -31,7 +31,7 @@ v0.2.0 had 17 ambiguous commits and a maximum of 73 s. The fix had none, and 14 
 
 - A group whose replicas respond but elect nobody is reported later, by ten times the lag of the slowest one. So is a group with one dead node and one hung disk,
   by up to 10 s. Calls wait for their own timeouts meanwhile.
-- A node that crashes while its syncs take over 1 s can step cluster time by two syncs at its restart, which aborts open transactions. The threshold of 2.8 s for
+- A node that crashes while its syncs take over 1 s can step cluster time by two syncs at its restart, which aborts open transactions. [That is now limited](restart-on-slow-disks-steps-cluster-time.md). The threshold of 2.8 s for
   steps that retention periods count is unchanged, so such a step prolongs retention.
 - The first slow sync is not measured yet, so the first election on disks with syncs of 3 s can split. It took up to 30 s.
 - A coordinator whose own disk stalls while its groups have their other replicas still goes silent, and may respond `AMBIGUOUS`. The clients then ask other nodes.
