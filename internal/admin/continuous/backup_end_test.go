@@ -75,14 +75,26 @@ func TestBackupThatHasPassedAnAbandonmentEndsAtItsNextStart(t *testing.T) {
 	}
 
 	_, promotionErr := standby.promote(store)
-	for name, err := range map[string]error{"restore": target.restoreUntil(store, 0), "promotion": promotionErr, "follower": openSource(t, store).checkNotEnded(t.Context())} {
+	_, followerErr := openSource(t, store).Restore(t.Context(), standby.Cluster, RestoreOptions{Follows: true})
+	// This follower had started before the mark.
+	_, runningErr := runReplay(t.Context(), standby.Cluster, m.BackupID, func(_ context.Context, r *replay) error {
+		r.source = openSource(t, store)
+		return nil
+	})
+	_, verificationErr := openSource(t, store).Verify(t.Context(), 1, nil)
+	for name, err := range map[string]error{
+		"restore": target.restoreUntil(store, 0), "continued restore": standby.restoreUntil(store, 0), "promotion": promotionErr, "verification": verificationErr,
+		"restarted follower": followerErr, "running follower": runningErr, "idle follower": openSource(t, store).checkNotEnded(t.Context()),
+	} {
 		if !errors.Is(err, errMixedHistory) {
 			t.Errorf("%s: error=%v, expected errMixedHistory", name, err)
 		}
 	}
-	testcheck.RequireNoError(t, target.restoreUntil(store, consistent))
-	if actualRows := target.readRows(target.readTimestamp()); !maps.Equal(actualRows, expectedRows) {
-		t.Errorf("rows=%v, expected %v", actualRows, expectedRows)
+	for _, restored := range []*testCluster{target, standby} {
+		testcheck.RequireNoError(t, restored.restoreUntil(store, consistent))
+		if actualRows := restored.readRows(restored.readTimestamp()); !maps.Equal(actualRows, expectedRows) {
+			t.Errorf("rows=%v, expected %v", actualRows, expectedRows)
+		}
 	}
 }
 

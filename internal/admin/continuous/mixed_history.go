@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
+	"github.com/lemonfield-pay/parakv/internal/admin/bulk"
 	"github.com/lemonfield-pay/parakv/internal/admin/objectstore"
 )
 
@@ -83,4 +85,14 @@ func (s *Source) checkUnmixedHistory(ctx context.Context, start, limit client.Ti
 		"`an operator has abandoned a node` then; run `parakv restore --until TIME` with the recovery point that the backup had before the outage "+
 		"that led to it, or with any time if the abandonment precedes the backup. A time within that outage can restore parts of transactions",
 		errMixedHistory, limit, FormatTimestamp(mark.AbandonedAt))
+}
+
+// checkRestoredHistory is checkUnmixedHistory for a restore. It only warns if options.Until is set, because only the operator can know the time of the abandonment.
+func (s *Source) checkRestoredHistory(ctx context.Context, cluster *bulk.Cluster, start client.Timestamp, options RestoreOptions) error {
+	err := s.checkUnmixedHistory(ctx, start, cmp.Or(options.Until, s.manifest.RecoveryPoint))
+	if errors.Is(err, errMixedHistory) && options.Until != 0 {
+		cluster.ReportWarning(err)
+		return nil
+	}
+	return err
 }

@@ -163,6 +163,12 @@ func (r *replay) startRound(ctx context.Context) error {
 		return r.waitForSegment(ctx)
 	}
 	r.nextEndCheckAt = time.Time{}
+	// The location may have been marked since the start of a follower that lags.
+	if r.row.Limit == 0 {
+		if err := r.source.checkUnmixedHistory(ctx, 0, through); err != nil {
+			return err
+		}
+	}
 	next, err := r.source.readRound(ctx, &r.row.progress, through, true)
 	if err != nil {
 		return err

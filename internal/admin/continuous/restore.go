@@ -68,6 +68,9 @@ func (s *Source) Restore(ctx context.Context, cluster *bulk.Cluster, options Res
 	}
 	switch {
 	case backup.ID(state.RestoreId) == result.BackupID:
+		if err := s.checkRestoredHistory(ctx, cluster, 0, options); err != nil {
+			return result, err
+		}
 	case backup.ID(state.EndedRestoreId) == result.BackupID:
 		return result, fmt.Errorf("the restore of backup_id=%v into this cluster has ended, with restored_through=%d; restore into a new cluster", result.BackupID, state.RestoredThrough)
 	default:
@@ -165,6 +168,9 @@ func (s *Source) restoreSnapshot(ctx context.Context, cluster *bulk.Cluster, clo
 			return nil, err
 		}
 		if isLoaded {
+			if err := s.checkRestoredHistory(ctx, cluster, start.Timestamp, options); err != nil {
+				return nil, err
+			}
 			return nil, s.startReplay(ctx, cluster, start)
 		}
 	}
@@ -206,10 +212,7 @@ func (e snapshotError) Unwrap() error { return e.error }
 
 // verifyRestore reads what this process needs to reach limit from start.
 func (s *Source) verifyRestore(ctx context.Context, cluster *bulk.Cluster, start *snapshot, limit client.Timestamp, options RestoreOptions) (*backup.Source, error) {
-	// Only the operator can know the time of the abandonment, and passes it as Until.
-	if err := s.checkUnmixedHistory(ctx, start.Timestamp, limit); errors.Is(err, errMixedHistory) && options.Until != 0 {
-		cluster.ReportWarning(err)
-	} else if err != nil {
+	if err := s.checkRestoredHistory(ctx, cluster, start.Timestamp, options); err != nil {
 		return nil, err
 	}
 	if !options.Follows && options.Part.Number <= 1 {

@@ -148,7 +148,7 @@ func (s *Source) Verify(ctx context.Context, parallelism int, onProgress func(bu
 		m := s.manifest
 		totals, err := s.verifyInterval(ctx, m, parallelism, onProgress)
 		if err == nil || s.refreshManifest(ctx) != nil || s.manifest.getFirstSegment() == m.getFirstSegment() {
-			return totals, err
+			return totals, errors.Join(err, s.checkUnmixedHistory(ctx, m.Snapshots[0].Timestamp, m.RecoveryPoint))
 		}
 	}
 }
