@@ -81,6 +81,7 @@ func (n *Node) publishDirectory(next *directory.Directory) {
 	for _, s := range n.shards {
 		s.post()
 	}
+	n.deliverDeferredFrames(next)
 }
 
 func (c *controlLoop) observeAdoptedDirectory(previous, next *directory.Directory) {

@@ -152,10 +152,9 @@ func (n *Node) advanceClockForRestore(minClusterTime hlc.Timestamp) *parakvv1.Er
 }
 
 // hasMissedRestoreChange reports whether the sender of header knows of the start or end of a restore, or of the record of an
-// abandonment, and this node does not. The node drops that peer's data until it has the directory. Otherwise it could serve other
+// abandonment, and d does not. The node defers that peer's data until it has the directory. Otherwise it could serve other
 // clients from restored rows, a restore on top of those clients' writes, or a feed from the position of a lost commit.
-func (n *Node) hasMissedRestoreChange(header *wire.FrameHeader) bool {
-	d := n.GetDirectory()
+func hasMissedRestoreChange(d *directory.Directory, header *wire.FrameHeader) bool {
 	return header.DirectoryVersion > d.Version && header.RestoreState != d.Maintenance.GetRestoreState()
 }
 

@@ -54,6 +54,7 @@ type Node struct {
 	drainGraceDeadline atomic.Int64
 	// abandonedNodes is liveness.ListAbandonedNodes, or nil.
 	abandonedNodes atomic.Pointer[[]kv.NodeID]
+	deferredFrames deferredFrames
 	// exitDeadline is the monotonic time at which a log-only node stops waiting for its requests, or zero.
 	exitDeadline  atomic.Int64
 	sendFilter    atomic.Pointer[SendFilter]

@@ -35,10 +35,10 @@ func (n *Node) ReceiveFrame(from kv.NodeID, frame []byte, unreadTime time.Durati
 	}
 	// A periodic clock probe, like a heartbeat, is no sign that responses are queued behind other data.
 	n.liveness.ObserveFrame(from, header, hasData && !isClockProbe)
-	if hasData && n.hasMissedRestoreChange(&header) {
-		return nil
-	}
 	delivery := tracing.Delivery{BatchAt: header.BatchAt, SentAt: header.SentAt, ArrivedAt: tracing.MakeInstant(n.environment.ReadMonotonic() - unreadTime)}
+	if hasData && hasMissedRestoreChange(n.deferredFrames.directory.Load(), &header) {
+		return n.deferFrame(from, header, delivery, encoded)
+	}
 	return n.distributeEnvelopes(from, &header, delivery, encoded)
 }
 

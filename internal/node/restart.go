@@ -39,6 +39,7 @@ func Open(config Config) (opened *Node, err error) {
 	n.chooseRun(stored.incarnation)
 	n.clock = hlc.NewClock(uint32(n.id), n.environment.ReadMonotonic)
 	n.storeDirectory(cached)
+	n.deferredFrames.directory.Store(cached)
 	n.requestBudget, n.memoryBudget = newRequestBudget(config.BudgetScale), coordinator.NewMemoryBudget(config.BudgetScale)
 	n.registry = replica.NewRegistry(n.GetDirectory)
 	n.control = newControlLoop(n, stored, storedDirectory)

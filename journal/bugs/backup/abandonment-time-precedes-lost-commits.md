@@ -27,7 +27,7 @@ The record raises the offset by the number of node IDs, rounded up to a multiple
 
 - **Before the record.** Groups resume first, and the system group may wait for long. So a node that knows of an unrecorded abandonment already issues and accepts the next offset.
   Refusing all snapshots meanwhile was simpler, but would have broken paged scans in a cluster whose system group never returns.
-- **A node that has missed the abandonment** drops the read results of peers that know more. One that lacks only the record drops their data, as it does after a restore.
+- **A node that has missed the abandonment** drops the read results of peers that know more. One that lacks only the record [defers](offset-change-stalls-requests.md) their data, as it does after a restore.
 - **A feed that started at a time** is checked by its present position when the offset changes.
 - The server read its directory before it took the results of a feed, so a result could be newer than the directory. It now reads them in the other order.
 
@@ -42,7 +42,7 @@ and a time that precedes both remaining clocks.
 
 ## Costs
 
-- The record aborts the open transactions and ends a running span deletion, both with a retryable error. A node drops its peers' data until it has that directory.
+- The record aborts the open transactions and ends a running span deletion, both with a retryable error. A node defers its peers' data until it has that directory.
 - After an abandonment, a read at an arbitrary integer fails, as on a restored cluster. Issued timestamps and converted times work.
 - A node that has yet to learn of the abandonment can give a commit the earlier node bits. A consumer that resumes exactly there must start from a snapshot.
 - Each abandonment uses at least 128 of the 490 node IDs within which a cluster and its restored copy are told apart.

@@ -8,6 +8,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -135,4 +136,41 @@ func TestNodeThatMissedAnAbandonmentServesNoTimestampOfALostCommit(t *testing.T)
 			requireEqual(g.script, "has_passed_the_commit", consumer.getPosition() >= last, false)
 		})
 	}
+}
+
+// startLaggingObserver changes the node ID offset on the nodes of bob's group. The result holds the observer's directory.
+func startLaggingObserver(t *testing.T) (s *script, earlier hlc.Timestamp, offers *capture) {
+	s = startFeedScript(t, simulation.Config{})
+	first, member, last := s.getInitialMembers(bob)
+	earlier = s.commitBatch(makeAdd(bob, 1))
+	offers = s.holdMessages(messages{class: matchKinds(wire.KindDirectoryOffer, wire.KindDirectoryResult), to: s.observer})
+	member.GetNode().EditDirectory(func(d *directory.Directory) (*directory.Directory, error) {
+		next := d.RecordAbandonment(nil, directory.MakeHistoryID(earlier.Add(-time.Second), 0))
+		next.EndEarlierTimestamps()
+		return next, nil
+	}, func(current, _ *directory.Directory) bool { return len(current.Abandonments) > 0 }, func(error) {})
+	s.waitUntil("the offset has changed", func() bool {
+		return !slices.ContainsFunc([]*simulation.Host{first, member, last}, func(host *simulation.Host) bool {
+			return host.GetNode().GetDirectory().HasIssuerOf(earlier)
+		})
+	})
+	s.submitBatch(member, makeAdd(bob, 1)).requireCommit()
+	requireEqual(s, "observer_accepts_earlier_timestamp", s.observer.GetNode().GetDirectory().HasIssuerOf(earlier), true)
+	return s, earlier, offers
+}
+
+func TestRequestsContinueOnceTheDirectoryWithANewOffsetArrives(t *testing.T) {
+	s, earlier, offers := startLaggingObserver(t)
+	latest, historical, consumer := s.submitGet(bob), s.submitGetAt(earlier, bob), s.openFeed(earlier)
+	s.runFor(20 * time.Millisecond)
+	offers.releaseMessages()
+	s.waitUntil("the observer has the offset", func() bool { return !s.observer.GetNode().GetDirectory().HasIssuerOf(earlier) })
+	adoptedAt := s.readClusterTime()
+	latest.requireRows("bob=102")
+	historical.requireError(reasonHistoryExpired)
+	if delay := s.readClusterTime().Sub(adoptedAt); delay > 100*time.Millisecond {
+		t.Errorf("the reads ended delay=%v after the directory arrived, expected no wait for a resend", delay)
+	}
+	consumer.requireGap()
+	requireEqual(s, "position", consumer.getPosition(), earlier)
 }
