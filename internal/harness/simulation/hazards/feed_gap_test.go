@@ -84,6 +84,9 @@ func TestAbandonmentEndsTheEarlierPositionsOfTheFeed(t *testing.T) {
 // The timestamp of a read may lead the clocks of the group, so its node bits end it. A converted time has none, and ends by those clocks.
 func TestAbandonmentEndsTheEarlierSnapshots(t *testing.T) {
 	g := startWaitingGroup(t, bob, absences["crashed"])
+	// The observer's clock leads those of the group by less than a millisecond.
+	observerTime := g.readClusterTime() | hlc.MaxNodeID
+	g.runFor(time.Millisecond)
 	before := hlc.Timestamp(g.submitGet(alice).awaitResponse().GetGet().GetReadTimestamp())
 	earlierTime := min(g.lagging.GetNode().ReadClusterTime(), g.faulty.GetNode().ReadClusterTime()).Add(-time.Microsecond)
 	requireEqual(g.script, "has_node_bits", before != 0 && before.NodeID() != hlc.MaxNodeID, true)
@@ -92,11 +95,13 @@ func TestAbandonmentEndsTheEarlierSnapshots(t *testing.T) {
 	after := g.commitBatch(makeAdd(bob, 1))
 	g.submitGetAt(before, bob).requireError(reasonHistoryExpired)
 	g.submitGetAt(earlierTime, bob).requireError(reasonHistoryExpired)
+	g.submitGetAt(observerTime, bob).requireError(reasonHistoryExpired)
 
 	offers.releaseMessages()
 	g.runFor(quietPeriod)
 	g.submitGetAt(before, bob).requireError(reasonHistoryExpired)
 	g.submitGetAt(earlierTime, bob).requireError(reasonHistoryExpired)
+	g.submitGetAt(observerTime, bob).requireError(reasonHistoryExpired)
 	g.submitGetAt(after, bob).requireRows("bob=101")
 	g.endAbsence()
 	g.waitUntil("the abandoned node is rejected", g.absent.IsRejected)
