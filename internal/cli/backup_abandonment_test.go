@@ -69,7 +69,17 @@ func TestStandbyIsNotPromotedAfterAnAbandonment(t *testing.T) {
 
 // v0.1.1 ends the earlier feed positions only if the directory has recorded the abandonment.
 func TestAbandonmentAtTheInitialVersionReturnsOnceItIsRecorded(t *testing.T) {
-	cluster := commandCluster{t, servertest.StartCluster(t, servertest.Options{Configure: func(_ int, config *server.Config) { config.InitialVersion = clusterversion.Initial }})}
+	checkAbandonmentWaitsForRecord(t, clusterversion.Initial)
+}
+
+// Until the record, v0.1.2 and v0.2.0 issue timestamps that it ends.
+func TestAbandonmentAtTheLatestVersionReturnsOnceItIsRecorded(t *testing.T) {
+	checkAbandonmentWaitsForRecord(t, clusterversion.Latest)
+}
+
+func checkAbandonmentWaitsForRecord(t *testing.T, version clusterversion.Version) {
+	t.Helper()
+	cluster := commandCluster{t, servertest.StartCluster(t, servertest.Options{Configure: func(_ int, config *server.Config) { config.InitialVersion = version }})}
 	cluster.requireOutput(exitSuccess, "healthy", "status", "--window=0", "--wait-healthy=2m")
 	cluster.requireSuccess(cluster.StopNode(2))
 	cluster.restartOnCopy(0)

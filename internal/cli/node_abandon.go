@@ -134,6 +134,7 @@ func printAbandonment(table io.Writer, plan *abandonment.Plan, isDryRun bool) {
 	fmt.Fprintln(table, "An abandonment ends every position of the change feed. Afterwards, start a new continuous backup and standby, and each consumer from a snapshot.")
 	if plan.IsRecordPending {
 		fmt.Fprintln(table, "The system group has yet to record the abandonment. Until 'parakv status' is healthy, start no node with v0.1.1, which would continue those positions.")
+		fmt.Fprintln(table, "If a node runs an earlier release, also wait for that before you start consumers, backups and exports, because the record ends that node's timestamps.")
 	}
 	if err := plan.CheckReleases(); err != nil {
 		fmt.Fprintf(table, "The abandonment would be refused: %v.\n", err)

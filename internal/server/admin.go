@@ -134,16 +134,16 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 	if err != nil || request.Prepare {
 		return &parakvv1.AbandonNodeResponse{}, err
 	}
-	return &parakvv1.AbandonNodeResponse{IsRecordPending: !waitUntilRollbackIsSafe(ctx, d.node, id)}, nil
+	return &parakvv1.AbandonNodeResponse{IsRecordPending: !waitForAbandonmentRecord(ctx, d.node, id)}, nil
 }
 
-// waitUntilRollbackIsSafe reports whether no release that the cluster version permits would ignore the abandonment of id.
-func waitUntilRollbackIsSafe(ctx context.Context, n *node.Node, id kv.NodeID) bool {
+// waitForAbandonmentRecord reports whether the directory has the abandonment of id. Earlier releases change their node ID offset only then.
+func waitForAbandonmentRecord(ctx context.Context, n *node.Node, id kv.NodeID) bool {
 	const recordTimeout, pollInterval = 10 * time.Second, 10 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	for {
-		if d := n.GetDirectory(); d.ActiveVersion.HasGate(clusterversion.HistoryTimes) || d.HasAbandonedNode(id) {
+		if n.GetDirectory().HasAbandonedNode(id) {
 			return true
 		}
 		if timers.SleepFor(ctx, pollInterval) != nil {

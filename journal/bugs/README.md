@@ -437,6 +437,7 @@ The [design decisions](../README.md) have their own index.
 - [The time of an abandonment could precede the commits that it lost](backup/abandonment-time-precedes-lost-commits.md)
 - [A rollback to v0.1.1 directly after an abandonment ended no feed](backup/rollback-precedes-the-record-of-an-abandonment.md)
 - [A restore combined the commits on both sides of an abandonment of v0.1.1](backup/restore-combines-both-sides-of-an-abandonment.md)
+- [Beside an earlier release, timestamps from after an abandonment expired](backup/new-timestamps-expire-beside-an-earlier-release.md)
 - [A change of the node ID offset stalled requests for a second](backup/offset-change-stalls-requests.md)
 - [A follower replayed a marked backup before it failed](backup/follower-replays-a-marked-backup.md)
 - [The finalization ended feeds too late, or not at all](backup/finalization-and-earlier-abandonments.md)

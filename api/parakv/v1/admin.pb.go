@@ -1011,8 +1011,8 @@ func (x *AbandonNodeRequest) GetReleasesChecked() bool {
 
 type AbandonNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At cluster version 1, the call waits up to 10 seconds for the directory's record of the abandonment, without
-	// which v0.1.1 would continue feeds and snapshots after a rollback. This is set if the node still lacks it.
+	// The call waits up to 10 seconds for the directory's record of the abandonment. Until then, earlier releases issue timestamps that it
+	// ends, and v0.1.1 would continue feeds and snapshots after a rollback. This is set if the node still lacks it.
 	IsRecordPending bool `protobuf:"varint,1,opt,name=is_record_pending,json=isRecordPending,proto3" json:"is_record_pending,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -94,6 +96,21 @@ func TestUnrecordedAbandonmentEndsOnlyTheEarlierSnapshots(t *testing.T) {
 	g.waitUntil("the directory has the abandonment", func() bool { return len(g.observer.GetNode().GetDirectory().Abandonments) > 0 })
 	g.submitGetAt(snapshot, alice).requireRows("alice=101")
 	g.openFeed(snapshot).requireTransactions(g.commitBatch(makeAdd(alice, 1)), "alice=102")
+}
+
+func TestUnrecordedAbandonmentKeepsALaterTimestampOfAnEarlierRelease(t *testing.T) {
+	g, _ := startWaitingGroupWithClockLead(startScript(t))
+	g.holdAbandonmentRecord()
+	g.abandonAbsentNode()
+	// v0.1.2 and v0.2.0 add no offset until the record.
+	later := hlc.MakeTimestamp(g.commitBatch(makeAdd(alice, 1)).Microseconds()+1, uint32(g.lagging.GetID()))
+	g.runFor(separationPeriod)
+	var violation error
+	if failure := g.submitGetAt(later, alice).awaitResponse().GetError(); failure != nil {
+		requireEqual(g.script, "reason", failure.Reason, reasonHistoryExpired)
+		violation = fmt.Errorf("read_timestamp=%d follows the abandonment: %s", later, failure.Message)
+	}
+	testcheck.ExpectFailure(t, "Beside an earlier release, timestamps expire until an abandonment is recorded", violation)
 }
 
 // omitAbandonmentsFromHeartbeats keeps receiver unaware of them, as the time between two heartbeats does.
