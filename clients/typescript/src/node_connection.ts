@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import { type ClientDuplexStream, type ClientUnaryCall, Client as GrpcClient, Metadata } from "@grpc/grpc-js";
 import { checkMessageSize, convertError, maxMessageBytes, TransportError } from "./errors";
 import { type GetClusterResponse, KeyValueService } from "./generated/parakv/v1/key_value";
@@ -69,6 +70,11 @@ export class ClusterBinding {
   /** Nodes of other clusters refuse a call with this metadata. */
   readonly metadata = new Metadata();
   clusterId?: string;
+
+  constructor() {
+    // A node then knows that all connections of this client pause together.
+    this.metadata.set("parakv-client-id", randomBytes(16).toString("hex"));
+  }
 
   observeCluster(cluster: GetClusterResponse): void {
     const clusterId = cluster.clusterId.toString(16).padStart(16, "0");

@@ -3,11 +3,15 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
 // proxyStreamLimit is HAProxy's default limit on the concurrent streams of a connection.
@@ -18,11 +22,17 @@ func TestOpenTransactionsExceedTheStreamLimitOfAProxy(t *testing.T) {
 	const transactionCount = 2*proxyStreamLimit + 50
 	runCases(t, map[string]conformanceCase{"transactions": func(e environment) {
 		var openCount atomic.Int64
+		var clientID atomic.Value
 		allOpen := make(chan struct{})
 		releaseCalls := sync.OnceFunc(func() { close(allOpen) })
 		p := &proxy{filter: passMessage, observeCall: func(ctx context.Context, methodName string) {
 			if methodName != "Transact" {
 				return
+			}
+			ids := strings.Join(metadata.ValueFromIncomingContext(ctx, parakvv1.ClientIDMetadataKey), ",")
+			clientID.CompareAndSwap(nil, ids)
+			if len(ids) != parakvv1.ClientIDLength || clientID.Load() != ids {
+				e.Errorf("a stream has client_id=%q, expected one valid ID on all connections; the first was %q", ids, clientID.Load())
 			}
 			defer openCount.Add(-1)
 			if openCount.Add(1) == transactionCount {

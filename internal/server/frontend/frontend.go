@@ -52,8 +52,9 @@ type Backend struct {
 	// pollers has one per shard.
 	pollers []*poller.Poller
 	// socketUsers is held for reading while a direct stream uses a poller.
-	socketUsers sync.RWMutex
-	unflushed   unflushedStreams
+	socketUsers      sync.RWMutex
+	unflushed        unflushedStreams
+	clientActivities clientActivities
 }
 
 // NewBackend takes a node that runs until ctx ends, and the pollers of its shards.

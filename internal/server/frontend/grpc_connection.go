@@ -29,7 +29,7 @@ type grpcConnection struct {
 	output        frameScanner
 	resets        resetFilter
 	remoteAddress string
-	// activity is shared by the unary and Transact calls. Each Multiplex stream has its own.
+	// activity is shared by the unary and Transact calls without a client ID. Each Multiplex stream has its own.
 	activity coordinator.Connection
 
 	mutex sync.Mutex

@@ -17,3 +17,19 @@ Each has its own probe, because a TCP balancer may give it another node. The cho
 
 **The original script** then committed 10,768 and 12,035 transactions in TypeScript, and 5,038 and 4,119 in Python, behind nginx and HAProxy, and none failed (one run of 15 s each).
 With TLS behind HAProxy in TCP mode, while one node was paused and another killed, no transaction of either client failed, the stored counts matched, and the 6 overflow connections closed afterward.
+
+## A regression of that fix
+
+**Found by** a model that wrote none of the code, testing the fix. No release has it.
+
+**Symptom.** A paused TypeScript client with 500 or 1,500 transactions queued on one key blocked that key for 5.1 or 14.4 s instead of 0.9 s.
+
+**Cause.** A node judged silence per connection, so each overflow connection used a blocking limit of its own.
+
+**Fix.** Both clients send a random `parakv-client-id`, and a node keeps one record of activity per ID, for as long as a request or a transaction refers to it. The original script then measured 0.83 and 0.86 s.
+
+**Rejected.** Opening overflow connections only behind a proxy needs the peer's stream limit, which the gRPC libraries hide.
+
+**Test.** `TestCallsWithOneClientIDShareTheirActivityWhileItIsInUse` covers the node's records, and `TestOpenTransactionsExceedTheStreamLimitOfAProxy` requires one ID on all connections. Only the script pauses such a client.
+
+**Cost.** One more header and a map lookup per call. Earlier nodes ignore the header, so the symptom remains until they are upgraded.

@@ -90,7 +90,7 @@ class NodeConnection:
 
     def bind_cluster(self, limits: CallLimits) -> None:
         """Must precede a client's other calls, so that each has the ID of its cluster."""
-        if not self._metadata:
+        if _CLUSTER_ID_KEY not in self._metadata:
             self._get_cluster(limits)
 
     def _get_cluster(self, limits: CallLimits) -> api.GetClusterResponse:

@@ -2,6 +2,7 @@
 
 import atexit
 import itertools
+import os
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -48,7 +49,8 @@ class NodePool:
     def __init__(self, addresses: Sequence[str], identity: TlsIdentity | None) -> None:
         self._identity = identity
         self._worker = Worker(self._run_tick)
-        self._metadata: Metadata = {}
+        # With this ID, a node knows that all connections of this client pause together.
+        self._metadata: Metadata = {"parakv-client-id": os.urandom(16).hex()}
         # The connections of the endpoints and of streams, and others for as long as they are in use.
         self._connections: list[NodeConnection] = []
         self._stream_connections: set[NodeConnection] = set()
