@@ -43,6 +43,8 @@ type exchange struct {
 	repliedAt        time.Duration
 	heartbeatAt      atomic.Int64
 	nextClockProbeAt time.Duration
+	// hasRunWhileDecommissioning is set if the directory had the peer's decommission at its last heartbeat.
+	hasRunWhileDecommissioning atomic.Bool
 	// heartbeatArrivedAt also counts the heartbeats that this node has ignored.
 	heartbeatArrivedAt time.Duration
 	// wallOffset is the peer's wall clock minus this node's monotonic clock.
@@ -250,6 +252,8 @@ func (t *Tracker) HandleHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	}
 	if isAdmitted {
 		p.heartbeatAt.Store(int64(now))
+		sender := t.directory.FindNode(from)
+		p.hasRunWhileDecommissioning.Store(sender != nil && sender.State == directory.NodeDecommissioning)
 		reply.IsKnownRunDurable = t.IsRunDurable(from, heartbeat.Run.ID)
 		p.isLeader = heartbeat.IsLeader
 		for _, node := range heartbeat.QuarantinedNodes {
@@ -331,6 +335,11 @@ func (t *Tracker) ReportConnectionLost(node kv.NodeID, now time.Duration) {
 // GetLastHeartbeatTime returns when the last heartbeat from node arrived, or zero. It is safe for any goroutine.
 func (t *Tracker) GetLastHeartbeatTime(node kv.NodeID) time.Duration {
 	return time.Duration(t.getOrCreatePeer(node).heartbeatAt.Load())
+}
+
+// HasRunWhileDecommissioning reports whether a heartbeat from node has followed the start of its decommission. It is safe for any goroutine.
+func (t *Tracker) HasRunWhileDecommissioning(node kv.NodeID) bool {
+	return t.getOrCreatePeer(node).hasRunWhileDecommissioning.Load()
 }
 
 // HasEverReplied reports whether node has replied to a heartbeat of this run.

@@ -193,15 +193,22 @@ func (r *Replica) mayHaveOnlyCopy(voter kv.ReplicaID) bool {
 	return r.mayDiffer() && !r.isLostVoter(voter) && !r.isKnownLogOnly(voter) && r.getStoragePressure(voter) < wire.PressureDiskExhausted
 }
 
-// isLostVoter reports whether voter's data is gone, or this leader has not heard it for the repair delay.
+// isLostVoter reports whether voter's data is gone, the operator has given it up, or this leader has not heard it for the repair delay.
 // That the directory lists a replacement is no evidence, because a move may have been pending before a restart.
 func (r *Replica) isLostVoter(voter kv.ReplicaID) bool {
 	if r.isReachablePeer(voter) {
 		return false
 	}
 	tracker, d, now := r.context.Liveness, r.context.Directory, r.context.Now
-	silence := now - max(tracker.GetLastHeartbeatTime(voter.Node()), r.leadership.since)
-	return silence > d.Settings.RepairDelay || tracker.IsAbandoned(voter.Node(), now) || d.FindNode(voter.Node()).IsQuarantined
+	node, heartbeatAt := d.FindNode(voter.Node()), tracker.GetLastHeartbeatTime(voter.Node())
+	if node.IsQuarantined || node.State == directory.NodeDisplaced || tracker.IsAbandoned(node.ID, now) {
+		return true
+	}
+	// A node that has run during its decommission may only be restarting. Without any heartbeat that is unknown, and a difference takes precedence.
+	if node.State == directory.NodeDecommissioning && !tracker.HasRunWhileDecommissioning(node.ID) && (heartbeatAt != 0 || !r.verification.HasDifference) {
+		return true
+	}
+	return now-max(heartbeatAt, r.leadership.since) > d.Settings.RepairDelay
 }
 
 // transferLeaseToCompleteReplica does nothing if every other eligible replica lacks rows too.

@@ -12,5 +12,4 @@ The same mistake applied to an [uncompared](key-list-deletes-the-last-copy.md) g
 
 **Tests.** `TestPendingMoveKeepsTheLastCopyOfARowDuringARestart` and `TestPendingMoveKeepsTheVoterOfAnUncomparedGroupDuringARestart` fail without the fix.
 
-**Cost.** Such a group waits for the repair delay also after a node returns with an empty disk, which may only be unmounted, or is decommissioned while it is down.
-Each change of its leader restarts that time.
+**Cost.** Each change of such a group's leader restarts the repair delay. At first the group [waited for it after an empty disk or a decommission](lost-voter-waits-for-the-repair-delay.md) too.

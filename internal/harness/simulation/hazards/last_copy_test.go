@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
 )
 
@@ -59,4 +62,65 @@ func TestReplicaOfANewClusterIsNotUncompared(t *testing.T) {
 	s.restartHosts(lagging)
 	s.awaitClosedRowGaps(lagging)
 	s.requireEventCount("digest_differed", 0)
+}
+
+// startScriptWithUncomparedGroup returns a voter that is down, so the first pass of its group cannot finish.
+func startScriptWithUncomparedGroup(t *testing.T) (*script, *simulation.Host) {
+	s := startScript(t).openSavings()
+	s.setRepairDelay(s.rival, time.Hour)
+	leader, follower, absent := s.getInitialMembers(bob)
+	killHosts(absent)
+	removeUncomparedMarks(leader, follower)
+	killHosts(leader, follower)
+	s.restartHosts(leader, follower)
+	s.runFor(detectionPeriod)
+	return s, absent
+}
+
+func (s *script) requestDecommission(id kv.NodeID) {
+	s.Helper()
+	isDone := false
+	s.observer.GetNode().SetNodeState(id, directory.NodeDecommissioning, func(err error) { s.requireSuccess(err); isDone = true })
+	s.waitUntil("the decommission starts", func() bool { return isDone })
+}
+
+func TestUncomparedGroupReplacesADisplacedVoterAtOnce(t *testing.T) {
+	s, absent := startScriptWithUncomparedGroup(t)
+	id := absent.GetID()
+	absent.Wipe()
+	s.restartHosts(absent)
+	s.awaitReplacement(bob, id)
+	s.requireSuccess(s.checkSavings())
+}
+
+func TestUncomparedGroupReplacesAVoterThatIsDecommissionedWhileDown(t *testing.T) {
+	s, absent := startScriptWithUncomparedGroup(t)
+	id := absent.GetID()
+	absent.Destroy()
+	s.requestDecommission(id)
+	s.awaitReplacement(bob, id)
+	s.requireSuccess(s.checkSavings())
+}
+
+func TestPendingDecommissionKeepsTheLastCopyOfARowDuringARestart(t *testing.T) {
+	for name, restartsAllVoters := range map[string]bool{"one voter": false, "all voters": true} {
+		t.Run(name, func(t *testing.T) {
+			s, complete := startScriptWithOnlyCopy(t)
+			leader, follower, _ := s.getInitialMembers(bob)
+			s.setRepairDelay(s.rival, time.Minute)
+			s.requestDecommission(complete.GetID())
+			s.runFor(detectionPeriod)
+			killHosts(complete)
+			if restartsAllVoters {
+				killHosts(leader, follower)
+				s.restartHosts(leader, follower)
+			}
+			s.runFor(stepTimeout)
+			requireEqual(s, "is_voter", containsHost(s.awaitLeaseholder(bob).Voters, complete.GetID()), true)
+			s.restartHosts(complete)
+			s.runFor(detectionPeriod)
+			s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
+			s.requireSuccess(s.checkSavings())
+		})
+	}
 }
