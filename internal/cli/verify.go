@@ -34,8 +34,11 @@ func newVerifyCommand() *cobra.Command {
 With keys or prefixes, only their groups are compared. The cluster keeps serving.
 
 An old row that a replica lacks may have been missed or deleted. Such rows are listed, and --keep decides them.
+A row that only a node has that was down for longer than the history retention was usually deleted meanwhile.
+--keep rows would bring it back, so use that only for keys that the application has never deleted.
 The exit code is 1 if anything differed or could not be compared.`
 	command.Example = `  parakv verify --endpoints 127.0.0.1:7401
+  parakv verify --prefix hold/ --keep deletions --confirm --endpoints 127.0.0.1:7401
   parakv verify --prefix account/ --keep rows --confirm --endpoints 127.0.0.1:7401`
 	command.Flags().StringArrayVar(&flags.prefixes, "prefix", nil, "select the keys with this prefix; may be repeated")
 	command.Flags().StringVar(&flags.keep, "keep", "", "decide the unresolved rows among the selected keys: 'rows' restores them, and 'deletions' deletes them")
@@ -134,7 +137,8 @@ func describeRouteDifferences(report *parakvv1.VerificationReport) string {
 func checkVerificationReport(report *parakvv1.VerificationReport) error {
 	switch {
 	case report.UnresolvedRowCount > 0:
-		return fmt.Errorf("the replicas differ in unresolved_row_count=%d rows; decide them with --keep", report.UnresolvedRowCount)
+		return fmt.Errorf("the replicas differ in unresolved_row_count=%d rows; decide them with --keep deletions if the application has deleted them, "+
+			"as it may have while their node was down, or with --keep rows if it never has", report.UnresolvedRowCount)
 	case report.HasUnresolvedRoutes:
 		return errors.New("the routes differ, and could not be repaired")
 	case len(report.Obstacles) > 0:

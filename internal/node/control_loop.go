@@ -4,11 +4,13 @@ import (
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/codec"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/liveness"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/node/control"
+	"github.com/lemonfield-pay/parakv/internal/replication/replica"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
 )
@@ -62,6 +64,9 @@ func newControlLoop(n *Node, stored identity, storedDirectory control.StoredDire
 	c.loop = newLoop(n, n.config.ShardCount, c)
 	c.warmUp.isActive.Store(stored.incarnation > 1 || c.hasJoinedInThisRun)
 	c.createTasks(storedDirectory)
+	if storedDirectory.GetInitialClusterVersion() > clusterversion.Initial {
+		replica.OmitInitialUncomparedMarks(n.config.Store)
+	}
 	return c
 }
 

@@ -26,5 +26,5 @@ func (m *RowDisputed) DescribeCause(group kv.GroupID) string {
 		return fmt.Sprintf("the replicas of group %d differ in the requested rows, so an answer could be wrong; run `parakv verify`", group)
 	}
 	return fmt.Sprintf("the replicas of group %d differ at key %.200q, so an answer could be wrong; "+
-		"run `parakv verify KEY`, and decide an unresolved row with `--keep rows --confirm` or `--keep deletions --confirm`", group, m.Key)
+		"run `parakv verify KEY`, and decide an unresolved row with `--keep deletions` if the application has deleted it, or `--keep rows` if it never has", group, m.Key)
 }

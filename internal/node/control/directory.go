@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -77,6 +78,16 @@ type StoredDirectory struct {
 
 // GetCommitted returns the directory without amended routes.
 func (s *StoredDirectory) GetCommitted() *directory.Directory { return s.committed }
+
+// GetInitialClusterVersion returns the version at which the cluster was created. It returns clusterversion.Initial
+// unless the changes still start with the cluster's first directory.
+func (s *StoredDirectory) GetInitialClusterVersion() clusterversion.Version {
+	first, err := new(directory.Directory).ApplyChanges(s.changes.ListChangesSince(0)[:1])
+	if err != nil || first.Version != 1 {
+		return clusterversion.Initial
+	}
+	return first.ActiveVersion
+}
 
 // NewDirectoryCache continues from the result of ReadDirectory.
 func NewDirectoryCache(loop *Loop, stored StoredDirectory, config DirectoryConfig) *DirectoryCache {

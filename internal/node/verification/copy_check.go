@@ -196,6 +196,9 @@ func (s *copyStep) compareRows() {
 		if s.IsLastResort && !referenceState.HasRowGaps {
 			listings[copyIndex].deletionHorizon = min(ownState.Horizons.Deletion, s.Since)
 		}
+		if s.KeepsUnlistedKeys && !referenceState.HasRowGaps && !s.responses[copyIndex].hasDisputes && !s.responses[referenceIndex].hasDisputes {
+			listings[copyIndex].keptBelow = s.Since
+		}
 		plan := planRepair(window, end, listings, Resolution{}, agreedVersion{})
 		complete := min(ownState.Complete, referenceState.Complete)
 		isEqual := plan.countAdditions()+len(plan.unresolved) == 0

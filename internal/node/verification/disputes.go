@@ -139,9 +139,9 @@ func (p *repairPlan) addOrphanedDisputes(update dispute.Update, responses []*res
 	}
 }
 
-// checkDisputes follows the last page. areCurrent is false if another round over all pages may add or end a dispute (V12, V13).
+// checkDisputes follows the last page. areCurrent is false if another round over all pages may add or end a dispute (V12 to V14).
 func (p *pass) checkDisputes(done func(areCurrent bool)) {
-	if p.lacksDisputes && p.verifier.recordsDisputes() {
+	if p.lacksDisputes && p.verifier.recordsDisputes() || p.hasKeptRows && p.voters.hasDisputes() {
 		done(false)
 		return
 	}

@@ -42,6 +42,8 @@
 //     A node runs those passes at its start (first_pass.go).
 //   - V13. A waiting copy can report a row after its decision. So a pass that decides rows repeats itself while that
 //     lowers the number of their disputes.
+//   - V14. A row that a waiting copy has kept under V12 looks like any deletion during its absence. While the group has no
+//     dispute, it is unresolved without becoming one, so the other voters serve. That copy serves nothing, and still keeps all rows.
 //
 // # Routes
 //

@@ -111,7 +111,7 @@ type response struct {
 	page               *mvcc.Page
 	routes             *routeReport
 	// isExtended adds the fields that v0.1.1 does not decode. It is set in the response
-	// to a capabilityProbe or a copyCheckRequest, and in one to the responder's own node.
+	// to a capabilityProbe or a copyCheckRequest, in one to the responder's own node, and for row gaps from clusterversion.DisputedRows on.
 	isExtended bool
 	// hasDisputes is never set before clusterversion.DisputedRows.
 	hasDisputes bool

@@ -62,6 +62,8 @@ type pass struct {
 	result       RowResult
 	// lacksDisputes is set if a difference was found before the cluster recorded disputes.
 	lacksDisputes bool
+	// hasKeptRows is set if any plan since the first key had it.
+	hasKeptRows bool
 	// decidedRows are those that the pass has repaired with a Choice. A retry or a repetition finds the replicas equal there.
 	decidedRows dispute.Set
 	// remainingDisputeCount is that of the decided keys before the latest repetition, or zero.
@@ -93,7 +95,7 @@ func (p *pass) selectVoters(ids []kv.ReplicaID) voterSet {
 func (p *pass) resetCursor() {
 	p.cursor, p.listingEnd = mvcc.StartOfRows, mvcc.StartOfRows
 	p.repairedRuns, p.agreed = map[kv.NodeID]uint32{}, agreedVersion{}
-	p.lacksDisputes = false
+	p.lacksDisputes, p.hasKeptRows = false, false
 	p.result = RowResult{RepairedRowCount: p.result.RepairedRowCount}
 	p.startedAt = p.verifier.loop.Clock.Now()
 	p.verdict.ObservedAt = p.startedAt
@@ -250,8 +252,12 @@ func (p *pass) compareRows() {
 		listings := make([]listing, len(pages))
 		for index, page := range pages {
 			listings[index] = listing{node: compared.ids[index].Node(), rows: page.Rows, deletionHorizon: compared.responses[index].state.Horizons.Deletion}
+			if compared.responses[index].state.HasRowGaps && !compared.lacksLeaseholder && !compared.hasDisputes() {
+				listings[index].keptBelow = hlc.MaxTimestamp
+			}
 		}
 		plan := planRepair(window, end, listings, p.resolution, p.agreed)
+		p.hasKeptRows = p.hasKeptRows || plan.hasKeptRows
 		finishPage := func() { p.finishPage(compared, end, plan) }
 		if plan.countAdditions() == 0 && len(plan.unresolved) == 0 {
 			finishPage()

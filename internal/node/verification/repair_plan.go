@@ -50,6 +50,8 @@ type listing struct {
 	rows []mvcc.StoredRow
 	// deletionHorizon is at or above every deletion that the replica's store has collected.
 	deletionHorizon hlc.Timestamp
+	// A version below keptBelow that no other listing has is unresolved without a dispute (V14).
+	keptBelow hlc.Timestamp
 }
 
 // repairPlan makes the listings of one page equal, as far as that is safe.
@@ -64,6 +66,8 @@ type repairPlan struct {
 	unresolvedDisputes []dispute.Dispute
 	repairDisputes     [][]dispute.Dispute
 	agreed             agreedVersion
+	// hasKeptRows is set if a row of unresolved has no dispute.
+	hasKeptRows bool
 	// rowCount and byteCount cover the rows that any replica has, except base versions that are deletions.
 	rowCount, byteCount uint64
 }
@@ -130,7 +134,22 @@ func (p *repairPlan) compareCopies(copies rowCopies) {
 	default:
 		p.addUnresolved(copies, newest)
 	}
-	p.observeRow(newest.Key, key, len(p.unresolved) > unresolvedCount, additionCounts)
+	isUnresolved := len(p.unresolved) > unresolvedCount
+	if isUnresolved && p.isKeptRow(copies, key.Timestamp) {
+		p.hasKeptRows = true
+		return
+	}
+	p.observeRow(newest.Key, key, isUnresolved, additionCounts)
+}
+
+// isKeptRow reports whether only the listings of waiting copies have the key, and may have kept its version at timestamp against a key list.
+func (p *repairPlan) isKeptRow(copies rowCopies, timestamp hlc.Timestamp) bool {
+	for index, row := range copies {
+		if row != nil && len(row.Value) > 0 && timestamp >= p.listings[index].keptBelow {
+			return false
+		}
+	}
+	return true
 }
 
 // compareWithDeletion handles a key whose newest base version is a deletion. One that directly

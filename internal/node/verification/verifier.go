@@ -114,7 +114,7 @@ func (v *Verifier) HandleMessage(envelope *wire.Envelope, message *wire.Verifica
 	}
 	if !message.IsResponse {
 		v.responder.serveRequest(&received, func(r *response) {
-			r.isExtended = from == v.loop.NodeID || received.generation == capabilityProbe || received.copyCheck != nil
+			r.isExtended = from == v.loop.NodeID || received.generation == capabilityProbe || received.copyCheck != nil || r.state.HasRowGaps && v.recordsDisputes()
 			v.loop.Send(from, wire.Envelope{Body: &wire.Verification{ID: id, IsResponse: true, Payload: codec.Append(nil, r)}})
 		})
 		return

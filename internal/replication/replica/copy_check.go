@@ -37,6 +37,8 @@ type CopyCheck struct {
 	Since, Threshold hlc.Timestamp
 	// HasDifference is as in Verdict.
 	HasDifference bool
+	// KeepsUnlistedKeys is set if the copy may have kept old rows that its source lacks.
+	KeepsUnlistedKeys bool
 	// IsLastResort is set if the previous step has ended at a difference, or there is no other reference.
 	IsLastResort bool
 	Timeout      time.Duration
@@ -117,7 +119,7 @@ func (r *Replica) advanceCopyCheck() {
 		Group: r.group, Copy: r.id, Reference: references[c.failureCount%len(references)], Members: r.membership.listMembers(),
 		Generation: r.state.GetOwnership().GetGeneration(), Gaps: r.rowGaps.gaps,
 		Keys: pending[0].Keys, Since: pending[0].Complete, Threshold: c.threshold,
-		HasDifference: r.verification.HasDifference, IsLastResort: c.hasDiffered || len(references) == 1,
+		HasDifference: r.verification.HasDifference, KeepsUnlistedKeys: r.mayLackDisputes(), IsLastResort: c.hasDiffered || len(references) == 1,
 		Timeout: max(c.timeout, r.extendToRoundTrip(minCopyCheckTimeout)),
 	}
 	// After a further gap, the streams bring the rows from this timestamp on.

@@ -36,6 +36,9 @@ func (l *Loader) restoreUncomparedMarks() error {
 	return nil
 }
 
+// OmitInitialUncomparedMarks precedes the Loader in a cluster that was created above clusterversion.Initial. No release that loses rows can have run there.
+func OmitInitialUncomparedMarks(store *mvcc.Store) { writeInitialUncomparedMarks(store, nil) }
+
 // writeInitialUncomparedMarks needs no flush, because its rows precede all others of this run in the write buffer.
 func writeInitialUncomparedMarks(store *mvcc.Store, replicas []*Replica) {
 	session := store.NewSession()
@@ -81,11 +84,14 @@ func (h *Host) ListUncomparedGroups() (groups []kv.GroupID, hasLearners bool) {
 	return groups, hasLearners
 }
 
+// mayLackDisputes reports whether any row may be the last copy. Cluster version 1 records a difference without its rows, and so does V14.
+func (r *Replica) mayLackDisputes() bool {
+	return r.verification.isUncompared || r.verification.HasDifference && r.GetDisputes().IsEmpty()
+}
+
 // makeUnlistedKeyFilter returns the mvcc.ImportTarget.KeepsUnlistedKey of the next stream. It keeps each row that may be the last copy.
 func (r *Replica) makeUnlistedKeyFilter() func(key []byte, version kv.Version) bool {
-	disputes, d := r.GetDisputes(), r.context.Directory
-	// Cluster version 1 records a difference without its rows.
-	mayLackDisputes := r.verification.isUncompared || r.verification.HasDifference && disputes.IsEmpty()
+	disputes, mayLackDisputes, d := r.GetDisputes(), r.mayLackDisputes(), r.context.Directory
 	cutoffs := make([]hlc.Timestamp, len(d.ExpiryRules))
 	for index, rule := range d.ExpiryRules {
 		cutoffs[index] = d.GetExpiryCutoff(rule, r.context.Clock.Peek(), r.context.Liveness.GetClockStep())

@@ -30,6 +30,7 @@ With the fix, `verify` listed it and the one deleted key, and `--keep rows` rest
 
 **Cost.** Each node compares its groups once after the upgrade, so a rolling upgrade reads every group up to three times.
 If a node is absent for longer than the history retention before that, the keys that clients deleted meanwhile are unresolved rows, also on intact data.
+At first [the majority refused them](kept-rows-are-refused-by-the-majority.md).
 
 **Limits.** The marks outlast a rollback, so a second upgrade from v0.1.1 needs `parakv verify`. A node that returns with an earlier release still deletes the row.
 

@@ -1,20 +1,116 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
+	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
-// removeUncomparedMarks makes the next start of each host that of an upgrade from v0.2.0 or earlier.
+// removeUncomparedMarks makes the next start of each running host that of an upgrade from v0.2.0 or earlier,
+// whose store does not show the cluster's first version. It writes the marks of that start.
 func removeUncomparedMarks(hosts ...*simulation.Host) {
 	for _, host := range hosts {
-		host.EditStore(func(session *mvcc.Session) { session.DeleteMetadata([]byte("uncompared-marks")) })
+		groups := host.GetNode().GetDirectory().Groups
+		host.EditStore(func(session *mvcc.Session) {
+			for _, group := range groups[kv.SystemGroupID+1:] {
+				if id := group.FindReplica(host.GetID()); id != 0 {
+					session.PutMetadata(fmt.Appendf(nil, "uncompared/%d/%d", group.ID, id), nil)
+				}
+			}
+		})
 	}
+}
+
+// startScriptWithEarlierStore returns a member whose store is that of v0.2.0, in a finalized cluster that began at initialVersion.
+func startScriptWithEarlierStore(t *testing.T, initialVersion clusterversion.Version) (*script, *simulation.Host) {
+	config := smallLogs
+	config.InitialVersion, config.Settings = initialVersion, directory.Settings{HistoryRetention: shortRetention, OutcomeRetention: shortRetention}
+	s := startScriptWith(t, config).openSavings()
+	if initialVersion == clusterversion.Initial {
+		s.installRelease(true, s.cluster.Hosts...)
+		s.finalizeUpgrade()
+	}
+	_, _, lagging := s.getInitialMembers(bob)
+	lagging.EditStore(func(session *mvcc.Session) { session.DeleteMetadata([]byte("uncompared-marks")) })
+	return s, lagging
+}
+
+func TestUpgradeOfAClusterThatBeganAtVersion2NeedsNoComparison(t *testing.T) {
+	s, lagging := startScriptWithEarlierStore(t, clusterversion.Latest)
+	s.missCollectedDeletion(lagging, "bob/temporary")
+	s.restartHosts(lagging)
+	s.awaitClosedRowGaps(lagging)
+	s.requireEventCount("digest_differed", 0)
+}
+
+func TestMajorityServesTheKeysThatAnUncomparedReplicaHasKept(t *testing.T) {
+	s, lagging := startScriptWithEarlierStore(t, clusterversion.Initial)
+	s.missCollectedDeletion(lagging, "bob/temporary")
+	s.restartHosts(lagging)
+	s.awaitEvent("digest_differed")
+	for range 2 {
+		s.runFor(time.Second)
+		s.submitGet("bob/temporary").requireRows("bob/temporary=absent")
+		s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 1)
+	}
+	s.requireVerification(simulation.AllKeys, verification.KeepDeletions, 1, 0)
+	s.awaitClosedRowGaps(lagging)
+	s.readFromEachReplica(func() { s.submitGet("bob/temporary").requireRows("bob/temporary=absent") })
+}
+
+// startScriptWithKeptRow returns a replica that has kept a deleted row, and the last copy of bobSavings.
+func startScriptWithKeptRow(t *testing.T) (*script, *simulation.Host) {
+	s, complete := startScriptWithEarlierStore(t, clusterversion.Initial)
+	s.missCollectedDeletion(complete, "bob/temporary")
+	for _, host := range s.listMembersOfBob()[:2] {
+		host.ClearRows(savingsSpan)
+	}
+	s.restartHosts(complete)
+	s.awaitEvent("digest_differed")
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 2)
+	return s, complete
+}
+
+func TestRowThatOnlyAReturningReplicaHasIsNotReadAsAbsent(t *testing.T) {
+	s, _ := startScriptWithKeptRow(t)
+	var violation error
+	if s.submitGet(bobSavings).awaitResponse().GetError() == nil {
+		violation = s.checkSavings()
+	}
+	testcheck.ExpectFailure(t, "A row that only a returning replica has kept reads as absent until the decision", violation)
+	s.requireVerification(savingsSpan, verification.KeepRows, 2, 1)
+	s.requireSuccess(s.checkSavings())
+	s.requireVerification(simulation.AllKeys, verification.KeepDeletions, 1, 0)
+}
+
+// A dispute ends the rule that a difference without one keeps all rows.
+func TestKeptRowOutlastsALaterDisputeAndASecondAbsence(t *testing.T) {
+	s, complete := startScriptWithKeptRow(t)
+	createdAt := s.commitBatch(makePut("bob/z", "0"))
+	s.runFor(quietPeriod)
+	s.listMembersOfBob()[1].EditStore(func(session *mvcc.Session) {
+		session.Put([]byte("bob/z"), kv.Version{Timestamp: createdAt, Exists: true, Value: []byte("999")})
+	})
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 3)
+	s.submitGet(bobSavings).requireDispute(bobSavings)
+	s.missCollectedDeletion(complete, "bob/other")
+	s.restartHosts(complete)
+	s.runFor(stepTimeout)
+	_, err := s.observer.RunVerification(savingsSpan, verification.KeepRows)
+	s.requireSuccess(err)
+	s.requireSuccess(s.checkSavings())
+	s.commitBatch(makeDelete("bob/z"))
+	s.runFor(2 * shortRetention)
+	_, err = s.observer.RunVerification(simulation.AllKeys, verification.KeepDeletions)
+	s.requireSuccess(err)
 }
 
 // The two others hold exactly what they would after a deletion of the row that they have collected.
@@ -89,4 +185,14 @@ func TestUncomparedGroupKeepsItsRanges(t *testing.T) {
 	held.releaseMessages()
 	s.runFor(stepTimeout)
 	s.handOver(bobSavings, carol)
+}
+
+func TestUpgradeOfIntactDataAfterALongAbsenceNeedsNoDecision(t *testing.T) {
+	s, lagging := startScriptWithEarlierStore(t, clusterversion.Initial)
+	s.missCollectedDeletion(lagging, "bob/temporary")
+	s.restartHosts(lagging)
+	s.awaitEvent("snapshot_state_installed")
+	violation := s.cluster.RunUntil(stepTimeout, func() bool { return !s.inspectReplica(bob, lagging).HasRowGaps })
+	testcheck.ExpectFailure(t, "An upgrade after a long absence needs a decision on deleted keys", violation)
+	s.requireVerification(simulation.AllKeys, verification.KeepDeletions, 1, 0)
 }

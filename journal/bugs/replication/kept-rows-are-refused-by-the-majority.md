@@ -1,0 +1,30 @@
+# A node that was upgraded during a long stop made the majority refuse intact keys
+
+**Found by** a model that wrote none of the code, testing the fix of [key lists](key-list-deletes-the-last-copy.md).
+
+**Symptom.** A node of an intact v0.2.0 cluster missed the deletion of 40,000 keys, and returned with the new release after the history retention.
+The two others refused the deleted keys, and 16 of 20 sampled live keys between them. The error named `--keep rows` first, which would have restored all deleted rows.
+
+**Cause.** Every store of an earlier release became uncompared, so its catch-up kept the deleted rows. The check of the copy made them disputes of all voters, and a set joins its disputes beyond 16,384.
+
+**Fix.**
+
+- A store whose directory changes still start with the cluster's first directory shows the version at which the cluster was created. At version 2, no release that loses rows has run, and the store gets no marks.
+  That covers the founding nodes up to directory version 255. I found no other record of the origin: the format marker and the group states are the same after a finalization.
+- In a group without a dispute, a row that only a waiting copy has kept is unresolved, but no dispute (V14). The copy serves nothing and keeps its rows, and the majority answers as it did during the absence.
+  A pass learns of the row gaps from an optional field that v0.2.0 already decodes.
+- The messages say which choice fits which history.
+
+| Option for the kept rows | Result |
+|---|---|
+| Refuse them | The bug. Intact data is the common case, and it costs an outage of live keys |
+| Delete them, as v0.2.0 does | Loses a last copy |
+| Serve a live key whose version is newer than its joined dispute | Not built. It helps neither older keys, nor scans, nor a leaseholder of v0.2.0 |
+| **Keep them without a dispute** | Chosen. The answers are those of v0.2.0, and the row can still be restored |
+
+**Tests.** `TestUpgradeOfAClusterThatBeganAtVersion2NeedsNoComparison` and `TestMajorityServesTheKeysThatAnUncomparedReplicaHasKept` fail without the fix.
+`TestKeptRowOutlastsALaterDisputeAndASecondAbsence` covers the change from a difference without disputes to one with them.
+
+**What remains.** The stores are the same whether a row was deleted or two replicas lost it, so no rule serves the first case and refuses the second.
+A real last copy is therefore [read as absent](../../../docs/known-issues.md#a-row-that-only-a-returning-replica-has-kept-reads-as-absent-until-the-decision) until the decision.
+With marks, intact data [still needs that decision](../../../docs/known-issues.md#an-upgrade-after-a-long-absence-needs-a-decision-on-deleted-keys).
