@@ -61,6 +61,9 @@ func checkReportWithoutNode(report *clusterstatus.Report, clusterID uint64, ownA
 	if len(report.UnavailableGroups) > 0 {
 		return fmt.Errorf("unavailable_group_count=%d", len(report.UnavailableGroups))
 	}
+	if groups := report.Verification.DifferingGroupIDs; len(groups) > 0 {
+		return fmt.Errorf("group_ids=%v have replicas that differ, so this node may have the last copy of a row", groups)
+	}
 	for _, member := range report.Nodes {
 		isIntact := member.State == clusterstatus.NodeStateUp && !member.HasLostRows && !member.IsCatchingUp && !member.IsStalled && member.Transition == ""
 		if member.IsAbandoned || !isIntact && member.Address != ownAddress {

@@ -12,6 +12,7 @@ func TestOnlyAnIntactClusterAllowsTheQuarantineOfAnUnreadableFile(t *testing.T) 
 		"intact":            func(*report) {},
 		"other cluster":     func(r *report) { r.ClusterID = "0000000000000002" },
 		"unavailable group": func(r *report) { r.UnavailableGroups = make([]clusterstatus.Group, 1) },
+		"differing group":   func(r *report) { r.Verification.DifferingGroupIDs = []uint32{1} },
 		"abandoned node":    func(r *report) { r.Nodes[0].IsAbandoned = true },
 		"unreachable peer":  func(r *report) { r.Nodes[1].State = clusterstatus.NodeStateUnreachable },
 		"log-only peer":     func(r *report) { r.Nodes[1].HasLostRows = true },

@@ -29,3 +29,7 @@ On ext4, with one changed byte in the inode of a segment, `MANIFEST`, `END`, `ST
 **Cost.** Such a node exits or recovers after 10 s instead of exiting at once. Any other node that is down or lags prevents the recovery until the next start.
 
 **Limit.** The file system refuses to rename or replace a damaged directory, or an `INVENTORY` with a damaged inode, so those need `fsck`. `TestNodeWithADamagedDirectoryStarts` is the expected failure.
+
+**A last copy.** A model that wrote none of the code then noticed, by reading, that the check of the cluster ignored groups whose replicas differ.
+Such a node may have the last copy of a row, so it now keeps its data. `TestOnlyAnIntactClusterAllowsTheQuarantineOfAnUnreadableFile` has the case.
+A group that is only uncompared does not count: no pass can finish without the node, and the repair delay would replace it anyway.
