@@ -144,6 +144,7 @@ The [design decisions](../README.md) have their own index.
 - [A move at a low copy rate never finished](replication/throttled-stream-is-refused.md)
 - [A restart during a pending move deleted the last copy of a row](replication/pending-move-deletes-the-last-copy.md)
 - [After an upgrade, a lost node was rebuilt only after the repair delay](replication/lost-voter-waits-for-the-repair-delay.md)
+- [A node that was upgraded during a long stop made the majority refuse intact keys](replication/kept-rows-are-refused-by-the-majority.md)
 - [`upgrade finalize` never ended while an unresolved row blocked a move](replication/blocked-move-prolongs-the-finalization.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)
 - [Background verification never got past ascending keys](replication/verification-never-passes-ascending-keys.md)
