@@ -41,3 +41,8 @@ An alert on the ratio of aborts covers short timeouts instead.
 
 `transaction cancel` needed a new error reason. Each existing definite reason is either retried, which brings the job back at once, or blames the request.
 The client's name travels once per stream, so a transfer carries no additional byte.
+
+## Several silent connections
+
+A model that wrote none of the code found a regression in the short idle limit. It aborted the holders of a paused client's second and third connection before the full limit had marked those as silent,
+so each of their transactions took the lock in turn: 21 s for 500, against 2.5 s before. Both limits now mark the connection. `TestQueuedTransactionsOfSilentConnectionsNeedAtMostOneLimitEach` failed without that.

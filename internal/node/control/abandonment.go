@@ -79,7 +79,7 @@ func (p *Placer) recordAbandonments(term uint64) bool {
 	return false
 }
 
-// dateAbandonments stores a time for the records of v0.1.1. It runs on every node, because the system group's leaseholder may run that release.
+// dateAbandonments stores a time for the records of v0.1.1. It runs on every node, because the system group's replicas may run an earlier release.
 //
 // Once no node can run it, the time follows the moment at which each responding node has stopped its feeds, so no feed has passed it.
 func (p *Placer) dateAbandonments() {
@@ -87,7 +87,7 @@ func (p *Placer) dateAbandonments() {
 	case !d.HasUndatedAbandonment():
 	case !d.ActiveVersion.HasGate(clusterversion.HistoryTimes):
 		p.proposeAbandonmentTime()
-	case d.Groups[kv.SystemGroupID].FindReplica(p.loop.NodeID) != 0:
+	default:
 		p.startLoadReport((*directory.Node).HasAddress, func(s *placement.LoadReport) {
 			if !slices.ContainsFunc(d.Nodes, func(node directory.Node) bool {
 				report := s.GetNodeReport(node.ID)

@@ -64,9 +64,7 @@ func (t *transaction) handleBlockingReport(key []byte, idleLimit time.Duration) 
 		t.checkIdleLimit(key, idleLimit)
 		return
 	}
-	if t.connection != nil {
-		t.connection.markSilent(t.context.Now)
-	}
+	t.markConnectionSilent()
 	failure := parakvv1.NewError(reasonConflict, "transaction %v stayed open for blocking_limit=%v while another request needed its lock on key %.200q or the space of its locks", t.meta.ID, limit, key)
 	failure.Key = slices.Clone(key)
 	t.abortAtBlockingLimit(failure)
@@ -77,12 +75,20 @@ func (t *transaction) checkIdleLimit(key []byte, idleLimit time.Duration) {
 	if idleLimit == 0 || t.blocking.abortCount > 0 || t.getIdleTime() < max(idleLimit, t.MinBlockingLimit) {
 		return
 	}
+	t.markConnectionSilent()
 	failure := parakvv1.NewError(reasonConflict, "transaction %v was idle for idle_limit=%v while another request needed its lock on key %.200q, whose previous holder had reached its blocking limit",
 		t.meta.ID, idleLimit.Round(time.Millisecond), key)
 	failure.Key = slices.Clone(key)
 	t.context.Metrics.Count(metrics.BlockingLimitReached)
 	t.blocking.abortCount++
 	t.abort(failure)
+}
+
+// markConnectionSilent lets a whole blocking limit of the connection's silence abort its other transactions.
+func (t *transaction) markConnectionSilent() {
+	if t.connection != nil {
+		t.connection.markSilent(t.context.Now)
+	}
 }
 
 // isWaitingForCluster reports whether a call of the transaction waits for a lock, or for a failover.

@@ -15,3 +15,6 @@ The first date is kept for the marks of backups. `TestFinalizationEndsAPositionT
 `TestFinalizationEndsNoFeedAfterAnAbandonmentOfThisRelease` covers the other case.
 
 **Cost.** The directory does not say which releases ran beside v0.1.2. So the finalization ends the feeds and snapshots after every abandonment that v0.1.2 or v0.2.0 recorded at version 1.
+
+**A regression of that fix.** A model that wrote none of the code finalized while only nodes outside the system group had the new build. v0.2.0 did not know that a date was due, only the group's replicas
+proposed one, and feeds stalled. Every node now does. `TestNodeOutsideTheSystemGroupDatesAnAbandonmentAfterTheFinalization` failed without that.

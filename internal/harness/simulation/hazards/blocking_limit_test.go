@@ -333,3 +333,11 @@ func TestFullMemoryBudgetEvictsOnlyIdleLargeTransactions(t *testing.T) {
 		survivor.submitWrites().awaitSuccess()
 	}
 }
+
+// The first holder of the second connection reaches only the short idle limit.
+func TestQueuedTransactionsOfSilentConnectionsNeedAtMostOneLimitEach(t *testing.T) {
+	s := startScript(t)
+	connections := []*simulation.Connection{s.coordinator.Connect(), s.coordinator.Connect()}
+	s.queueLockingReads(80, func(index int) *transaction { return s.beginOnConnection(connections[index%len(connections)], false) })
+	s.submitBatch(s.rival, makeTransfer(10)...).requireLatency(blockingLimit/2, 2*(blockingLimit+maxReleaseDelay))
+}

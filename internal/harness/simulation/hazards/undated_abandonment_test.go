@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
@@ -10,6 +11,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // oddHistoryID is that of an abandonment without a time, as v0.1.1 records it.
@@ -162,4 +164,26 @@ func TestStoreRefusesATimeBeforeAnAbandonmentAfterARollback(t *testing.T) {
 		violation = fmt.Errorf("history_horizon=%d does not exceed read_timestamp=%d", horizon, before)
 	}
 	testcheck.ExpectFailure(t, "After a rollback, v0.1.1 serves a time before an abandonment", violation)
+}
+
+// Replicas of the system group that run v0.2.0 do not know that the finalization has asked for a date.
+func TestNodeOutsideTheSystemGroupDatesAnAbandonmentAfterTheFinalization(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	s.installRelease(true, s.cluster.Hosts...)
+	s.recordAbandonmentAsEarlierRelease(nil, directory.MakeHistoryID(s.readClusterTime(), 0))
+	s.runFor(detectionPeriod)
+	s.requireSuccess(s.cluster.FinalizeUpgrade(s.observer))
+	d := s.observer.GetNode().GetDirectory()
+	requireEqual(s, "has_undated_abandonment", d.HasUndatedAbandonment(), true)
+	var requests []*capture
+	for _, host := range s.cluster.Hosts {
+		if d.Groups[kv.SystemGroupID].FindReplica(host.GetID()) != 0 {
+			// Its proposal then waits for the timeout of the reports.
+			s.holdMessages(messages{class: matchKinds(wire.KindLoadReportRequest), from: host})
+		} else {
+			requests = append(requests, s.recordMessages(messages{class: matchKinds(wire.KindLoadReportRequest), from: host}))
+		}
+	}
+	s.waitUntil("the abandonment has a date", func() bool { return !s.observer.GetNode().GetDirectory().HasUndatedAbandonment() })
+	requireEqual(s, "has_other_node_started", slices.ContainsFunc(requests, func(c *capture) bool { return c.countMessages() > 0 }), true)
 }
