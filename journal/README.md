@@ -154,6 +154,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Transfers beside the feed, scans and a continuous backup](performance/transfers-beside-bulk-readers.md)
 - [Mechanisms without a measured gain](performance/unproven-mechanisms.md)
 - [What the fixes after v0.1.1 cost the main job](performance/cost-of-the-fixes-after-v0.1.1.md)
+- [What the fixes after v0.2.0 cost the main job](performance/cost-of-the-fixes-after-v0.2.0.md)
 - [Where the time goes](performance/where-the-time-goes.md)
 - [The tail after v0.2.0](performance/the-tail-after-v0.2.0.md)
 - [What stands between the p99 and its target](performance/remaining-latency.md)

@@ -10,7 +10,7 @@ import (
 )
 
 // Release is the number of the latest release in CHANGELOG.md.
-const Release = "v0.2.0"
+const Release = "v0.2.1"
 
 const shortRevisionLength = 7
 
