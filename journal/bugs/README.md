@@ -246,6 +246,8 @@ The [design decisions](../README.md) have their own index.
 - [Jitter aborted the open transactions of a Go client](clients/jitter-aborts-open-transactions.md)
 - [A failover on slow disks made commits ambiguous](replication/failover-on-slow-disks-counts-as-unavailable.md)
 - [A failover beside one slow disk made commits ambiguous](replication/failover-beside-one-slow-disk-counts-as-unavailable.md)
+- [A failover took seconds over a link that had just become slow](replication/failover-over-a-newly-slow-link.md)
+- [Slow syncs of random length fail a few calls](transactions/random-slow-syncs-fail-calls.md)
 - [A restart on slow disks stepped cluster time, and rows expired early](replication/restart-on-slow-disks-steps-cluster-time.md)
 - [Slow disks refused commits whose timeout would have sufficed](transactions/slow-disks-refuse-commits.md)
 - [Brief jitter of a peer hid any later jitter or packet loss](replication/peer-jitter-counts-as-load.md)

@@ -24,6 +24,8 @@ const (
 	renewalDelay = heartbeatInterval / 2
 	// Above maxLeaseRoundTrip, each promise expires before the next one arrives.
 	maxLeaseRoundTrip = leaseDuration - heartbeatInterval
+	// recentRoundTripCount consecutive replies must be late before GetRecentRoundTrip rises.
+	recentRoundTripCount = 5
 )
 
 // peerLag is the latest LagReport of a peer. Only the atomic fields are safe for any goroutine.
@@ -39,6 +41,9 @@ type peerLag struct {
 	peakLag            atomic.Int64
 	isNeighbor         bool
 	jitter             peerJitter
+	// recentRoundTrip is the minimum of recentSamples, which start with the latest one.
+	recentRoundTrip atomic.Int64
+	recentSamples   [recentRoundTripCount]time.Duration
 }
 
 // zoneLink is the connection to another zone. Its Duration is the lowest round-trip
@@ -168,6 +173,9 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 	}
 	p := t.getOrCreatePeer(from)
 	p.lag.leastRoundTrip.Store(int64(p.lag.roundTrips.addSample(now, roundTrip)))
+	copy(p.lag.recentSamples[1:], p.lag.recentSamples[:])
+	p.lag.recentSamples[0] = roundTrip
+	p.lag.recentRoundTrip.Store(int64(slices.Min(p.lag.recentSamples[:])))
 	p.lag.roundTripAt.Store(int64(now))
 	t.observeReplyDelay(p, roundTrip, now)
 	p.lag.jitter.observeRoundTrip(roundTrip)
@@ -186,6 +194,11 @@ func (t *Tracker) ObserveRoundTrip(from kv.NodeID, reply *wire.HeartbeatReply, n
 // GetLeastRoundTrip returns the fastest recent heartbeat to a node in another zone, or zero. Any goroutine may call it.
 func (t *Tracker) GetLeastRoundTrip(node kv.NodeID) time.Duration {
 	return time.Duration(t.getOrCreatePeer(node).lag.leastRoundTrip.Load())
+}
+
+// GetRecentRoundTrip is GetLeastRoundTrip, but follows a rise within recentRoundTripCount heartbeats. Any goroutine may call it.
+func (t *Tracker) GetRecentRoundTrip(node kv.NodeID) time.Duration {
+	return max(t.GetLeastRoundTrip(node), time.Duration(t.getOrCreatePeer(node).lag.recentRoundTrip.Load()))
 }
 
 // WatchRoundTrip is Watch and GetLeastRoundTrip, but returns zero instead of a result from before a pause of the heartbeats.

@@ -133,7 +133,7 @@ func (r *Replica) extendToRoundTrip(timeout time.Duration) time.Duration {
 	var least time.Duration
 	for _, id := range r.membership.Voters {
 		if r.isReachablePeer(id) {
-			roundTrip := r.context.Liveness.GetLeastRoundTrip(id.Node())
+			roundTrip := r.context.Liveness.GetRecentRoundTrip(id.Node())
 			least = min(cmp.Or(least, roundTrip), roundTrip)
 		}
 	}

@@ -164,3 +164,27 @@ func TestFailoverOnSlowLinksTakesOneElection(t *testing.T) {
 		})
 	}
 }
+
+// GetLeastRoundTrip still has the samples from before the delay when the leader fails.
+func TestFailoverOverANewlySlowLinkIsPrompt(t *testing.T) {
+	const ms, maxLatency = time.Millisecond, 2500 * time.Millisecond
+	for _, delay := range []time.Duration{100 * ms, 150 * ms} {
+		for _, killDelay := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second} {
+			t.Run("delay="+delay.String()+",kill_delay="+killDelay.String(), func(t *testing.T) {
+				s := startSlowScript(t)
+				leader, first, second := s.getInitialMembers(bob)
+				s.runFor(5 * time.Second)
+				s.delayFrames(delay, func(from, to *simulation.Host) bool {
+					return from == first && to == second || from == second && to == first
+				})
+				s.runFor(killDelay)
+				leader.Crash(simulation.CrashProcess)
+				get := s.submitGets(first, 1, 1, bob)[0]
+				s.runFor(20 * time.Second)
+				requireEqual(s.script, "is_served", get.Response != nil && get.Response.GetError() == nil, true)
+				s.Logf("latency=%v", get.Completed-get.Submitted)
+				requireBelow(s.script, "latency", get.Completed-get.Submitted, maxLatency)
+			})
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -100,4 +101,52 @@ func TestCommitThatHasWaitedForALockOnSlowDisksRespondsWithinItsTimeout(t *testi
 		commit.awaitResponse()
 		requireBelow(s.script, "latency", commit.Completed-commit.Submitted, timeout)
 	}
+}
+
+func (s *slowScript) setFixedSyncDelay(syncDelay time.Duration) {
+	for _, host := range s.cluster.Hosts {
+		host.FixedSyncDelay = syncDelay
+		s.heals = append(s.heals, func() { host.FixedSyncDelay = 0 })
+	}
+}
+
+// The second commit waits for the sync of the first and for its own, which together take 1 s.
+func TestCommitWhoseSyncsHaveDoubledUsesItsWholeTimeout(t *testing.T) {
+	const syncDelay, timeout = 250 * time.Millisecond, 1200 * time.Millisecond
+	s := startSlowScript(t)
+	s.setFixedSyncDelay(syncDelay)
+	s.runLoad(s.coordinator, 8*time.Second)
+	s.runFor(3 * time.Second)
+	s.setFixedSyncDelay(2 * syncDelay)
+	s.submitBatch(s.coordinator, makeAdd(alice, 1), makeAdd(bob, 1))
+	s.runFor(20 * time.Millisecond)
+	writes := operations{makeAdd(alice, 1), makeAdd(bob, 1)}
+	commit, control := s.submitTimedCommit(true, timeout, writes), s.submitTimedCommit(true, 10*timeout, writes)
+	control.requireCommit()
+	control.requireLatency(0, timeout)
+	commit.awaitResponse()
+	var violation error
+	if failure := commit.Response.GetError(); failure != nil {
+		violation = fmt.Errorf("error=%q, expected a commit after latency=%v", failure.Message, control.Completed-control.Submitted)
+	}
+	testcheck.ExpectFailure(t, "A commit on slow disks can be aborted before its timeout", violation)
+}
+
+// The failover needs nearly five syncs in succession.
+func TestFailoverOnVerySlowDisksEndsWithinTheDefaultTimeout(t *testing.T) {
+	s := startSlowScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	s.setFixedSyncDelay(2500 * time.Millisecond)
+	s.submitBatch(s.coordinator, makeAdd(alice, 1), makeAdd(bob, 1))
+	s.runFor(400 * time.Millisecond)
+	leader.Crash(simulation.CrashProcess)
+	get := s.submitGets(s.coordinator, 1, 1, bob)[0]
+	s.runFor(30 * time.Second)
+	requireEqual(s.script, "has_response", get.Response != nil, true)
+	s.submitGet(bob).awaitSuccess() // The two remaining replicas have elected a leader.
+	var violation error
+	if failure := get.Response.GetError(); failure != nil {
+		violation = fmt.Errorf("error=%q after duration=%v, expected a value", failure.Message, get.Completed-get.Submitted)
+	}
+	testcheck.ExpectFailure(t, "A failover on very slow disks outlasts the default timeout", violation)
 }
