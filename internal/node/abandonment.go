@@ -97,6 +97,15 @@ func (c *controlLoop) storeAbandonment(id kv.NodeID, done func()) {
 	})
 }
 
+// PersistAbandonmentTime stores the directory's time of the latest abandonment as the change horizon, which is
+// all that ends a feed of v0.1.1 at a converted time. It calls done on a loop.
+func (n *Node) PersistAbandonmentTime(done func(struct{})) {
+	horizon := n.GetDirectory().GetAbandonmentTime()
+	n.control.post(func() {
+		n.control.taskLoop.RunDiskTask(func() error { return n.config.Store.PersistChangeHorizon(horizon) }, func() { done(struct{}{}) })
+	})
+}
+
 func (n *Node) restoreAbandonments() error {
 	return n.config.Store.ScanMetadata([]byte(abandonmentPrefix), func(key, _ []byte) error {
 		id := kv.NodeID(binary.BigEndian.Uint32(key[len(abandonmentPrefix):]))

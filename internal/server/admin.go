@@ -134,7 +134,11 @@ func (s *adminService) AbandonNode(ctx context.Context, request *parakvv1.Abando
 	if err != nil || request.Prepare {
 		return &parakvv1.AbandonNodeResponse{}, err
 	}
-	return &parakvv1.AbandonNodeResponse{IsRecordPending: !waitForAbandonmentRecord(ctx, d.node, id)}, nil
+	if !waitForAbandonmentRecord(ctx, d.node, id) {
+		return &parakvv1.AbandonNodeResponse{IsRecordPending: true}, nil
+	}
+	_, err = frontend.WaitForCallback(ctx, d.backend, d.node.PersistAbandonmentTime)
+	return &parakvv1.AbandonNodeResponse{}, err
 }
 
 // waitForAbandonmentRecord reports whether the directory has the abandonment of id. Earlier releases change their node ID offset only then.

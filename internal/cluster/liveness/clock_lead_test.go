@@ -1,8 +1,11 @@
 package liveness
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestQuickRestartsDoNotAdvanceClusterTime(t *testing.T) {
@@ -55,4 +58,18 @@ func TestRestartDoesNotWaitForAWallClockThatWasSetFarBack(t *testing.T) {
 	first.wallClockOffset = -time.Hour
 	c.restartNode(first)
 	requireAtLeast(t, "limit", maxRestartDelay, first.HoldClockForRestart())
+}
+
+// v0.2.0 waits for at most maxRestartDelay at its start, and discounts at most maxWallLead more from the ages of rows.
+func TestCeilingAfterSlowSyncsIsWithinTheBoundsOfEarlierReleases(t *testing.T) {
+	c, first, _, _ := startTestCluster(t)
+	for range 100 {
+		first.ObserveSync(first.config.ReadMonotonic(), 4*time.Second, 0)
+	}
+	c.runFor(time.Second)
+	var violation error
+	if lead := first.GetDurableCeiling().Sub(first.config.Clock.Peek()); lead > maxRestartDelay+maxWallLead {
+		violation = fmt.Errorf("the ceiling has lead=%v", lead)
+	}
+	testcheck.ExpectFailure(t, "A rollback of all nodes directly after slow syncs expires rows early", violation)
 }

@@ -13,3 +13,8 @@
 **Test.** `TestAbandonmentAtTheInitialVersionReturnsOnceItIsRecorded` failed in 3 of 3 runs without it. The finder's script passes in 4 of 4, and in 1 of 2 before.
 
 **Cost.** The command takes longer at version 1, by up to 10 s.
+
+## A position that is a time
+
+A model that wrote none of the code showed that the fix covered only issued timestamps. v0.1.1 refuses a time by the store's change horizon, which became durable only with the next checkpoint.
+Each node now also stores and flushes that horizon before it responds. `TestPersistedAbandonmentTimeIsTheChangeHorizonAfterACrash` fails without that step.

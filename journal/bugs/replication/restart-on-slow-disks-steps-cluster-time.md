@@ -13,3 +13,8 @@
 **Test.** `TestRestartAfterSlowSyncsDoesNotAdvanceClusterTime` failed without it. Both scripts of the finder pass.
 
 **Cost.** A node whose wall clock is 2 to 12 s behind cluster time also waits that long at each start. With a wall clock that is further behind, slow syncs can still step cluster time.
+
+## A rollback
+
+A model that wrote none of the code stopped all nodes 2 s after such syncs, and started v0.2.0, which does not wait: 19 of 30 rows expired up to 3 s early. That is open, and no fix was tried.
+A clean stop could wait for its ceiling, but a crash cannot. Limiting the lead to 2 s would make majorities with slower disks ambiguous again, which takes no rollback.

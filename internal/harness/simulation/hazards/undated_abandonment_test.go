@@ -187,3 +187,19 @@ func TestNodeOutsideTheSystemGroupDatesAnAbandonmentAfterTheFinalization(t *test
 	s.waitUntil("the abandonment has a date", func() bool { return !s.observer.GetNode().GetDirectory().HasUndatedAbandonment() })
 	requireEqual(s, "has_other_node_started", slices.ContainsFunc(requests, func(c *capture) bool { return c.countMessages() > 0 }), true)
 }
+
+func TestPersistedAbandonmentTimeIsTheChangeHorizonAfterACrash(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	abandoned, survivor, _ := s.getInitialMembers(bob)
+	abandonedID := abandoned.GetID()
+	crashHosts(abandoned)
+	s.runFor(detectionPeriod)
+	before := s.readClusterTime()
+	s.runFor(quietPeriod)
+	s.abandonNode(survivor, abandoned)
+	s.waitUntil("the directory has the record", func() bool { return survivor.GetNode().GetDirectory().HasAbandonedNode(abandonedID) })
+	s.requireSuccess(s.awaitCallback(func(done func(error)) { survivor.GetNode().PersistAbandonmentTime(func(struct{}) { done(nil) }) }))
+	crashHosts(survivor)
+	survivor.Restart()
+	requireBelow(s, "earlier_position", before, survivor.GetHorizons().Change)
+}
