@@ -73,3 +73,27 @@ func TestCeilingAfterSlowSyncsIsWithinTheBoundsOfEarlierReleases(t *testing.T) {
 	}
 	testcheck.ExpectFailure(t, "A rollback of all nodes directly after slow syncs expires rows early", violation)
 }
+
+// Each crash adds to the lead, because a restarted node does not know the earlier steps.
+func TestUnobservedLeadCoversAnyLeadOverTheWallClocks(t *testing.T) {
+	const lead = 9 * time.Second
+	c, first, _, _ := startTestCluster(t)
+	for _, n := range c.nodes {
+		n.wallClockOffset = -lead
+	}
+	c.runFor(2 * time.Second)
+	requireAtLeast(t, "unobserved_lead", first.GetUnobservedLead(time.Minute), lead-time.Second)
+}
+
+func TestRestartIsPromptWhileClusterTimeLeadsBySeconds(t *testing.T) {
+	c, first, _, _ := startTestCluster(t)
+	for _, n := range c.nodes {
+		n.wallClockOffset = -4 * time.Second
+	}
+	c.restartNode(first)
+	var violation error
+	if delay := first.HoldClockForRestart(); delay > maxRestartDelay {
+		violation = fmt.Errorf("the restart has delay=%v", delay)
+	}
+	testcheck.ExpectFailure(t, "Restarts take seconds after many crashes", violation)
+}

@@ -88,7 +88,7 @@ func (t *Tracker) GetUnobservedLead(age time.Duration) time.Duration {
 	if t.config.ReadMonotonic()-t.startedAt >= age+promiseDuration+maxRestartDelay || t.wallLead <= wallTolerance {
 		return 0
 	}
-	return min(t.wallLead, maxWallLead+maxRestartDelay)
+	return t.wallLead
 }
 
 // IsAbsorbingStep reports whether a small step may have put cluster time ahead of the wall clocks, so that it runs slow.

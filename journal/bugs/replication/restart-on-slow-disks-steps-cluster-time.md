@@ -18,3 +18,9 @@
 
 A model that wrote none of the code stopped all nodes 2 s after such syncs, and started v0.2.0, which does not wait: 19 of 30 rows expired up to 3 s early. That is open, and no fix was tried.
 A clean stop could wait for its ceiling, but a crash cannot. Limiting the lead to 2 s would make majorities with slower disks ambiguous again, which takes no rollback.
+
+## Repeated crashes
+
+The fix assumes that failovers put cluster time at most 2 s ahead. A model that wrote none of the code showed that they do not: a restarted node forgets the earlier steps, so each crash adds 0.3 s.
+From about the ninth, a start takes 3 to 5 s instead of 1. That is open. The fix stays, because the bug before it deleted rows early. Storing the steps' sum, or the ceiling's own lead, would end it.
+The same assumption [expired rows early](rows-expire-early-after-repeated-crashes.md).

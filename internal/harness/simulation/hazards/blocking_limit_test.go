@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -340,4 +342,23 @@ func TestQueuedTransactionsOfSilentConnectionsNeedAtMostOneLimitEach(t *testing.
 	connections := []*simulation.Connection{s.coordinator.Connect(), s.coordinator.Connect()}
 	s.queueLockingReads(80, func(index int) *transaction { return s.beginOnConnection(connections[index%len(connections)], false) })
 	s.submitBatch(s.rival, makeTransfer(10)...).requireLatency(blockingLimit/2, 2*(blockingLimit+maxReleaseDelay))
+}
+
+func TestRollbackAfterALockWaitShortensNoLimitOfItsWaiters(t *testing.T) {
+	s := startScript(t)
+	other := s.beginLongTransaction(s.coordinator, bob)
+	makeGetStep(true, bob)(other).awaitSuccess()
+	queue := s.queueLockingReads(3, func(int) *transaction { return s.beginTransaction(s.coordinator, alice) })
+	wait := makeGetStep(true, bob)(queue[0])
+	s.runFor(blockingLimit * 5 / 4)
+	other.submitCommit().requireCommit()
+	wait.awaitSuccess()
+	queue[0].submitRollback().awaitSuccess()
+	s.runFor(blockingLimit / 2)
+	var violation error
+	if failure := queue[1].submitCommit(makeAdd(alice, 1)).awaitResponse().GetError(); failure != nil {
+		requireEqual(s, "names_idle_limit", strings.Contains(failure.Message, "idle_limit"), true)
+		violation = errors.New(failure.Message)
+	}
+	testcheck.ExpectFailure(t, "A rollback after a long lock wait aborts slow transactions in its queue", violation)
 }

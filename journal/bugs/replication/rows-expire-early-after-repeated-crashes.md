@@ -1,0 +1,14 @@
+# Rows expired early if their rule was set after repeated crashes
+
+**Found by** a model that wrote none of the code, testing restarts. v0.2.0 has it.
+
+**Symptom.** After 27 crashes in 46 s, a new rule of 60 s deleted about 70 of 97 rows up to 5 s early.
+
+**Cause.** Without a rule, no small step of cluster time is stored. A node discounted the lead over the wall clocks for the steps before its start, but at most 2.75 s.
+Crashes exceed that, because a restarted node forgets the earlier steps.
+
+**Fix.** It discounts the whole lead.
+
+**Test.** `TestUnobservedLeadCoversAnyLeadOverTheWallClocks` failed without it.
+
+**Cost.** If the wall clocks were set back, a node deletes rows later by that lead, for one age of the rule after its start.
