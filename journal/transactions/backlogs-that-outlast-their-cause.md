@@ -101,7 +101,8 @@ The first wrong guess was that the cost could be made constant. A second round r
 so a lock that returns from a handover cannot be missed. A fresh read pins a timestamp if any newest version is above a limit, so stopping at the first such version makes the same decision. The pinned timestamp is the same maximum over all keys,
 from lookups within one evaluation. No message changes.
 
-**Cost.** In a backlog, a loop has about 40 full gets in flight, and 130 with rounds of 50 ms. Otherwise it has four times as many. While the cluster is saturated, large gets of a stalled key keep their slots for 2 s, and delay other large gets.
+**Cost.** In a backlog, a loop has about 40 full gets in flight, and 130 with rounds of 50 ms. Otherwise it has four times as many. While the cluster is saturated, large gets of a stalled key keep their slots for 2 s, and delay other large gets of that group.
+At first they [delayed those of all groups](../bugs/transactions/slow-groups-delay-large-gets-of-healthy-groups.md), also without saturation.
 
 **The same mistake elsewhere,** from reading the code. None of these was measured or changed.
 

@@ -119,7 +119,7 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, r *reader) {
 			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
 		})
 	}
-	r.awaitTimestamp(timestamp, func() { r.admitGet(len(keys), readRows) })
+	r.awaitTimestamp(timestamp, func() { r.admitGet(keys, readRows) })
 }
 
 func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, r *reader) {

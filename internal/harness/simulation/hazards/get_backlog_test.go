@@ -74,3 +74,55 @@ func TestLargeGetsOfAStalledKeyOrGroupDelayNoOthers(t *testing.T) {
 		})
 	}
 }
+
+// The gets of the slow group also read a key of the healthy group, and wait up to 500 ms.
+func TestLargeGetsOfASlowGroupDelayNoOthers(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	slowKeys := []string{carol}
+	for len(slowKeys) < 250 {
+		slowKeys = append(slowKeys, fmt.Sprintf("%s/%d", bob, len(slowKeys)))
+	}
+	var slow, others []call
+	for range 4 {
+		held := s.holdMessages(messages{class: matchKinds(wire.KindRead), key: bob})
+		for index := range 100 {
+			slow = append(slow, s.submitGet(slowKeys...))
+			if index%4 == 0 {
+				others = append(others, s.submitLargeGet(carol))
+			}
+			s.runFor(5 * time.Millisecond)
+		}
+		held.releaseMessages()
+	}
+	for _, get := range others {
+		get.awaitSuccess()
+		get.requireLatency(0, 20*time.Millisecond)
+	}
+	for _, get := range slow {
+		get.awaitSuccess()
+	}
+}
+
+func TestWaitingGetsOfASlowGroupLeaveRequestMemoryToOthers(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	// Each period has a slow success, so the gets keep their slots. Their total exceeds max_request_bytes.
+	for range 20 {
+		held := s.holdMessages(messages{class: matchKinds(wire.KindRead), key: bob})
+		for range 10 {
+			for range 50 {
+				s.submitLargeGet(bob)
+			}
+			s.runFor(10 * time.Millisecond)
+		}
+		held.releaseMessages()
+	}
+	s.holdMessages(messages{class: matchKinds(wire.KindRead), key: bob})
+	s.runFor(10 * time.Millisecond)
+	for range 200 {
+		s.submitLargeGet(bob)
+	}
+	s.runFor(10 * time.Millisecond)
+	get := s.submitLargeGet(carol)
+	get.awaitSuccess()
+	get.requireLatency(0, 20*time.Millisecond)
+}
