@@ -250,6 +250,7 @@ The [design decisions](../README.md) have their own index.
 - [A failover took seconds over a link that had just become slow](replication/failover-over-a-newly-slow-link.md)
 - [Slow syncs of random length fail a few calls](transactions/random-slow-syncs-fail-calls.md)
 - [A restart on slow disks stepped cluster time, and rows expired early](replication/restart-on-slow-disks-steps-cluster-time.md)
+- [Rows expired early if their rule was set after repeated crashes](replication/rows-expire-early-after-repeated-crashes.md)
 - [Slow disks refused commits whose timeout would have sufficed](transactions/slow-disks-refuse-commits.md)
 - [Brief jitter of a peer hid any later jitter or packet loss](replication/peer-jitter-counts-as-load.md)
 - [A node with packet loss kept its leases](network/packet-loss-is-not-detected.md)

@@ -159,3 +159,13 @@ func TestRunningBackupChecksForAnAbandonmentAfterAStall(t *testing.T) {
 		t.Errorf("error=%v, expected ErrHistoryExpired", err)
 	}
 }
+
+// The abandonment precedes the snapshot. The finalization has dated it again, and leaseholders of v0.2.0 have let the feed pass that date.
+func TestBackupThatPassesOnlyTheDateOfAFinalizationIsNotMarked(t *testing.T) {
+	m := &manifest{Snapshots: []snapshot{{Timestamp: 10}}, RecoveryPoint: 20}
+	var violation error
+	if abandonedAt := m.findPassedAbandonment(&parakvv1.GetRestoreResponse{AbandonmentTimestamp: 19, LateAbandonmentTimestamp: 5, ActiveClusterVersion: 2}); abandonedAt != 0 {
+		violation = fmt.Errorf("the backup is marked with abandoned_at=%d", abandonedAt)
+	}
+	testcheck.ExpectFailure(t, "A finalization beside v0.2.0 can mark an intact backup as mixed", violation)
+}

@@ -18,3 +18,8 @@ The first date is kept for the marks of backups. `TestFinalizationEndsAPositionT
 
 **A regression of that fix.** A model that wrote none of the code finalized while only nodes outside the system group had the new build. v0.2.0 did not know that a date was due, only the group's replicas
 proposed one, and feeds stalled. Every node now does. `TestNodeOutsideTheSystemGroupDatesAnAbandonmentAfterTheFinalization` failed without that.
+
+## A needless mark
+
+A model that wrote none of the code then finalized through a drained node of the new build, beside leaseholders of v0.2.0. Those do not stop their feeds for the new date, so a backup passed it by 9 ms
+and was marked as mixed. That is open, and no fix was tried. `GetRestore` would have to tell the date of a finalization from the time of an abandonment.

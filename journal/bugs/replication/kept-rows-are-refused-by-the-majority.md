@@ -28,3 +28,8 @@ The two others refused the deleted keys, and 16 of 20 sampled live keys between 
 **What remains.** The stores are the same whether a row was deleted or two replicas lost it, so no rule serves the first case and refuses the second.
 A real last copy is therefore [read as absent](../../../docs/known-issues.md#a-row-that-only-a-returning-replica-has-kept-reads-as-absent-until-the-decision) until the decision.
 With marks, intact data [still needs that decision](../../../docs/known-issues.md#an-upgrade-after-a-long-absence-needs-a-decision-on-deleted-keys).
+
+## A second catch-up
+
+A model that wrote none of the code brought the refusals back with intact data: while one replica waited with kept rows, another missed 128 MiB of log. By the code, one of the two takes the other as the reference
+of its copy check, which reports the kept rows as disputes of all members. That is open, has no test of its own, and no fix was tried. `keptBelow` would have to follow whichever side has row gaps.

@@ -1,0 +1,49 @@
+# Independent tests of v0.2.0 and of its fixes
+
+The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Each tester was a model that had written none of the code, and worked on busy cores: for an hour on v0.2.0, and for 30 to 40 minutes on fixes.
+
+## v0.2.0
+
+| Part | Finds | What held |
+|---|---|---|
+| The core, with one record checked against every promise that a record can show | 2, in availability: small scans without a limit, and large gets after a pause | 1,018,612 calls under about 500 faults, 160 of them power losses that dropped unsynced writes. The checker rejected 26 planted errors |
+| Clients | 6, of which four lost or repeated a transfer or answered wrongly, all in Python and one also in TypeScript | About 300,000 calls under 420 faults, apart from three empty reads of one of those |
+| Operator's tools | 4: a restart deleted a last copy, a rollback passed an abandonment, a finalization never ended, and slow uploads over HTTPS | About 670,000 commits under 570 faults |
+
+## The fixes
+
+**Most finds in the fixes were regressions.** Each fix had passed its own test and its original script.
+
+| Part | Regressions or gaps | Older bugs | What held |
+|---|---|---|---|
+| Abandonments | 6, of which four answered wrongly beside v0.1.1. Two are open in part | | 49,692 commits under 100 faults |
+| Slow disks and links | 2: early expiry after a restart, and late responses | 1: a failover over a newly slow link | 216,430 records under 91 faults |
+| Full disks, catch-ups and first comparisons | 2, in availability. One is open in part | | About 720,000 records under 118 faults |
+| Clients, resets and S3 | 4, in availability | | 96,000 calls under 95 faults |
+| The blocking limit, and queues of reads | 4, in availability | 1: early expiry after many crashes | 563,125 records under 124 faults |
+| Restarts, finalizations and jitter | 5: a stalled feed, two rollbacks that answered wrongly, a needless mark and refused keys. Three are open | | |
+
+## Changed tests
+
+| Test | Verdict | State |
+|---|---|---|
+| `TestAbandonmentThatAnEarlierReleaseRecordedEndsTheEarlierPositions` | Weaker: it lost its check of the history horizon | That check is an expected failure |
+| `TestAbandonmentEndsTheEarlierSnapshots`, and the feed modes of the abandonment seeds | Narrower | Restored, with a time 1 ms earlier |
+| The simulation's bound on when all nodes know an abandonment | It took the last host's clock, and seed 13 failed. The maximum is formally looser | Kept after a review |
+| `TestKeyThatWasDeletedDuringAnAbsenceServesBesideAnUnresolvedRow` | Narrower: only compared replicas | The other case is an expected failure |
+| `TestUnresolvedRowOutlastsTheReplicaWithItsRightValue` | It sets a repair delay of 1 s, because it relied on the bug | Kept |
+| The ballast of `parakv chaos` | As strict toward the cluster, but it removes a stall of the generator that failed 2 of 8 runs | Kept after a review, and listed in the known issues |
+| `TestStarvedNodeThatIsPromptWhileIdleRegainsNoLease` | As strict. It supplies the result of the CPU probe, which no test runs | Kept |
+| Python's test of silent addresses | Looser than its first form: one clean round of five suffices, because a stall rightly repeats them | Kept |
+| The operator of the abandonment seeds | The test was wrong: in seed 97002392 it abandoned a live host whose join had lost its response | It spares such hosts. Not reviewed |
+
+## Leads without a reproduction or a fix
+
+- An unreadable file may quarantine the last copy of a row in a group that has not been compared yet. An uncompared voter that responds, but cannot be compared, may never be replaced.
+- With syncs of 250 ms on two of three nodes, a contended load failed 36 to 74% of its transfers, also in v0.2.0.
+- A hung disk of a leader beside a follower with syncs of 2 s stalled reads for 16 to 17 s, against 14 s in v0.2.0.
+- Scans of 20 live rows among 5,000 deleted ones took 9 s at 400/s. Batches of 200 adds collapsed on busy cores.
+- Prepares, validations and clock reads still search all their keys at each wake-up.
+- `finalize` may succeed while all three nodes of a differing group are down. Nodes of v0.2.0 never report a pending record to `node abandon`.
+- On nine nodes, `node abandon` once reported two groups with one copy shortly after `status` was healthy.
+- One seed (7200282, on an unpublished commit) read a deleted key without its timestamp after two abandonments. That matches [a bug that was fixed then](../bugs/backup/abandonment-forgets-recent-deletions.md), but was not traced.
