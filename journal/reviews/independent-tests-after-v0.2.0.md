@@ -21,7 +21,7 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 | Full disks, catch-ups and first comparisons | 2, in availability. One is open in part | | About 720,000 records under 118 faults |
 | Clients, resets and S3 | 4, in availability | | 96,000 calls under 95 faults |
 | The blocking limit, and queues of reads | 4, in availability | 1: early expiry after many crashes | 563,125 records under 124 faults |
-| Restarts, finalizations and jitter | 5: a stalled feed, two rollbacks that answered wrongly, a needless mark and refused keys. Three are open | | |
+| Restarts, finalizations, jitter and the last fixes | 6: a stalled feed, two rollbacks that answered wrongly, a needless mark, refused keys and a slow failover. Four are open | | 310,412 records under 224 faults |
 
 ## Changed tests
 
@@ -35,6 +35,8 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 | The ballast of `parakv chaos` | As strict toward the cluster, but it removes a stall of the generator that failed 2 of 8 runs | Kept after a review, and listed in the known issues |
 | `TestStarvedNodeThatIsPromptWhileIdleRegainsNoLease` | As strict. It supplies the result of the CPU probe, which no test runs | Kept |
 | Python's test of silent addresses | Looser than its first form: one clean round of five suffices, because a stall rightly repeats them | Kept |
+| `removeUncomparedMarks` | It writes the marks itself, so its callers skip the upgrade | Kept. Two new tests cover the upgrade |
+| `TestAbandonmentAtTheInitialVersionReturnsOnceItIsRecorded` | It asserts nothing if the record is pending | Kept |
 | The operator of the abandonment seeds | The test was wrong: in seed 97002392 it abandoned a live host whose join had lost its response | It spares such hosts. Not reviewed |
 
 ## Leads without a reproduction or a fix
@@ -43,6 +45,8 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 - With syncs of 250 ms on two of three nodes, a contended load failed 36 to 74% of its transfers, also in v0.2.0.
 - A hung disk of a leader beside a follower with syncs of 2 s stalled reads for 16 to 17 s, against 14 s in v0.2.0.
 - Scans of 20 live rows among 5,000 deleted ones took 9 s at 400/s. Batches of 200 adds collapsed on busy cores.
+- Slow syncs beside one wrong wall clock may still step cluster time. The short idle limit may abort the unrelated waiters of a live client.
+- 9f2d963f and 851d8523 change behavior without a test.
 - Prepares, validations and clock reads still search all their keys at each wake-up.
 - `finalize` may succeed while all three nodes of a differing group are down. Nodes of v0.2.0 never report a pending record to `node abandon`.
 - On nine nodes, `node abandon` once reported two groups with one copy shortly after `status` was healthy.

@@ -2,12 +2,14 @@ package hazards
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -166,25 +168,43 @@ func TestFailoverOnSlowLinksTakesOneElection(t *testing.T) {
 }
 
 // GetLeastRoundTrip still has the samples from before the delay when the leader fails.
+const maxSlowLinkFailoverTime = 2500 * time.Millisecond
+
+// measureFailoverOverSlowLink kills a leader killDelay after the link between its followers has got delay.
+func measureFailoverOverSlowLink(t *testing.T, delay, killDelay time.Duration) time.Duration {
+	s := startSlowScript(t)
+	leader, first, second := s.getInitialMembers(bob)
+	s.runFor(5 * time.Second)
+	s.delayFrames(delay, func(from, to *simulation.Host) bool {
+		return from == first && to == second || from == second && to == first
+	})
+	s.runFor(killDelay)
+	leader.Crash(simulation.CrashProcess)
+	get := s.submitGets(first, 1, 1, bob)[0]
+	s.runFor(20 * time.Second)
+	requireEqual(s.script, "has_response", get.Response != nil, true)
+	if get.Response.GetError() != nil {
+		return math.MaxInt64
+	}
+	return get.Completed - get.Submitted
+}
+
 func TestFailoverOverANewlySlowLinkIsPrompt(t *testing.T) {
-	const ms, maxLatency = time.Millisecond, 2500 * time.Millisecond
-	for _, delay := range []time.Duration{100 * ms, 150 * ms} {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 150 * time.Millisecond} {
 		for _, killDelay := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second} {
 			t.Run("delay="+delay.String()+",kill_delay="+killDelay.String(), func(t *testing.T) {
-				s := startSlowScript(t)
-				leader, first, second := s.getInitialMembers(bob)
-				s.runFor(5 * time.Second)
-				s.delayFrames(delay, func(from, to *simulation.Host) bool {
-					return from == first && to == second || from == second && to == first
-				})
-				s.runFor(killDelay)
-				leader.Crash(simulation.CrashProcess)
-				get := s.submitGets(first, 1, 1, bob)[0]
-				s.runFor(20 * time.Second)
-				requireEqual(s.script, "is_served", get.Response != nil && get.Response.GetError() == nil, true)
-				s.Logf("latency=%v", get.Completed-get.Submitted)
-				requireBelow(s.script, "latency", get.Completed-get.Submitted, maxLatency)
+				if latency := measureFailoverOverSlowLink(t, delay, killDelay); latency >= maxSlowLinkFailoverTime {
+					t.Fatalf("latency=%v, expected below %v", latency, maxSlowLinkFailoverTime)
+				}
 			})
 		}
 	}
+}
+
+func TestFailoverAtTheOnsetOfASlowLinkIsPrompt(t *testing.T) {
+	var violation error
+	if latency := measureFailoverOverSlowLink(t, 150*time.Millisecond, 50*time.Millisecond); latency >= maxSlowLinkFailoverTime {
+		violation = fmt.Errorf("latency=%v", latency)
+	}
+	testcheck.ExpectFailure(t, "A failover takes seconds if a link becomes slow at the same moment", violation)
 }
