@@ -37,6 +37,7 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 | Python's test of silent addresses | Looser than its first form: one clean round of five suffices, because a stall rightly repeats them | Kept |
 | `removeUncomparedMarks` | It writes the marks itself, so its callers skip the upgrade | Kept. Two new tests cover the upgrade |
 | `TestAbandonmentAtTheInitialVersionReturnsOnceItIsRecorded` | It asserts nothing if the record is pending | Kept |
+| The proxy of the transport's tests | The test was wrong: a redial during its cleanup met a closed listener, and failed one run of CI | It reports a failed dial only while the test runs. Not reviewed |
 | The operator of the abandonment seeds | The test was wrong: in seed 97002392 it abandoned a live host whose join had lost its response | It spares such hosts. Not reviewed |
 
 ## Leads without a reproduction or a fix

@@ -56,3 +56,12 @@ These are all runs on a quiet machine of 32 cores, with PGO. The first two rows 
 | With the larger ballast | 372, 459, 365, 280, 257 | 1,002, 1,129, 1,076, 666, 657 | 0 | 0.1, 0.1, 0.2, 0, 0 |
 
 **So the scenario passes because of the generator's change.** The two failed runs had no trace. The first failed request began at 16.9 s, the time of the collection, and was refused by the queue of conflicting transactions.
+
+## The release
+
+Three alternating runs of 10 s, on a host that was contended during the first three of the six. The failures were not traced.
+
+| Build | Longest read, ms | Failed requests | Seconds that the virtual CPUs waited for the host |
+|---|---|---|---|
+| 7fe148df (v0.2.0) | 6,819, 3,016, 722 | 156,346, 135, 0 | 43, 44, 3 |
+| 9bd3fb8e (v0.2.1) | 5,017, 421, 279 | 70,541, 0, 0 | 151, 5, 1 |

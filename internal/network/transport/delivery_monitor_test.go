@@ -48,7 +48,10 @@ func startProxy(t *testing.T, forward func(connectionNumber int32, target net.Co
 	network.listen(2, "", func(dialer net.Conn) {
 		acceptor, err := net.Dial("tcp", address)
 		if err != nil {
-			t.Error(err)
+			// The source may dial again while the cleanup closes the destination's listener.
+			if t.Context().Err() == nil {
+				t.Error(err)
+			}
 			return
 		}
 		defer acceptor.Close()
