@@ -196,8 +196,14 @@ func (s *copyStep) compareRows() {
 		if s.IsLastResort && !referenceState.HasRowGaps {
 			listings[copyIndex].deletionHorizon = min(ownState.Horizons.Deletion, s.Since)
 		}
-		if s.KeepsUnlistedKeys && !referenceState.HasRowGaps && !s.responses[copyIndex].hasDisputes && !s.responses[referenceIndex].hasDisputes {
-			listings[copyIndex].keptBelow = s.Since
+		if !s.responses[copyIndex].hasDisputes && !s.responses[referenceIndex].hasDisputes {
+			if s.KeepsUnlistedKeys {
+				listings[copyIndex].keptBelow = s.Since
+			}
+			// The reference's own check shows which of its rows are disputes.
+			if referenceState.HasRowGaps {
+				listings[referenceIndex].keptBelow = hlc.MaxTimestamp
+			}
 		}
 		plan := planRepair(window, end, listings, Resolution{}, agreedVersion{})
 		complete := min(ownState.Complete, referenceState.Complete)

@@ -135,8 +135,10 @@ func (p *repairPlan) compareCopies(copies rowCopies) {
 		p.addUnresolved(copies, newest)
 	}
 	isUnresolved := len(p.unresolved) > unresolvedCount
-	if isUnresolved && p.isKeptRow(copies, key.Timestamp) {
-		p.hasKeptRows = true
+	// Replicas collect a deletion at different times, so one may still have that of a kept row.
+	isCollectableDeletion := len(newest.Value) == 0 && p.window.IsBaseVersion(key) && choice == KeepNeither
+	if (isUnresolved || isCollectableDeletion) && p.isKeptRow(copies, key.Timestamp) {
+		p.hasKeptRows = p.hasKeptRows || isUnresolved
 		return
 	}
 	p.observeRow(newest.Key, key, isUnresolved, additionCounts)

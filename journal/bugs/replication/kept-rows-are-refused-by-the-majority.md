@@ -31,5 +31,12 @@ With marks, intact data [still needs that decision](../../../docs/known-issues.m
 
 ## A second catch-up
 
-A model that wrote none of the code brought the refusals back with intact data: while one replica waited with kept rows, another missed 128 MiB of log. By the code, one of the two takes the other as the reference
-of its copy check, which reports the kept rows as disputes of all members. That is open, has no test of its own, and no fix was tried. `keptBelow` would have to follow whichever side has row gaps.
+A model that wrote none of the code brought the refusals back with intact data: while one replica waited with kept rows, another missed 128 MiB of log. One of the two took the other as the reference
+of its copy check, which exempted kept rows only on the side of the copy, and only against a reference without row gaps. It reported them as disputes of all members.
+
+The exemption now follows each side that has row gaps. No real difference is lost by that, because each of the two must still equal a voter, and that check reports it.
+`TestSecondCatchUpMakesNoKeptRowADispute` fails without the fix. Its first two forms passed without it: the second replica had the waiting one as its source, and so the leader as its reference.
+
+Reading showed a second path. If one voter has yet to collect the deletion of a kept row, a comparison repairs the waiting replica, and gave it a dispute meanwhile. Any dispute ends V14 for the other kept rows.
+That repair now adds none, since the replica serves nothing. `TestMissedDeletionIsADisputeOnlyOfAReplicaThatMayServe` fails without that. A node of v0.2.1 still takes both paths.
+The finder's script, with 20,000 deleted keys, now shows no refusal.

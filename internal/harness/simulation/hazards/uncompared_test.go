@@ -66,6 +66,32 @@ func TestMajorityServesTheKeysThatAnUncomparedReplicaHasKept(t *testing.T) {
 	s.readFromEachReplica(func() { s.submitGet("bob/temporary").requireRows("bob/temporary=absent") })
 }
 
+// Until the leader responds, the two replicas with row gaps are each other's references.
+func TestSecondCatchUpMakesNoKeptRowADispute(t *testing.T) {
+	s, waiting := startScriptWithEarlierStore(t, clusterversion.Initial)
+	leader, second, _ := s.getInitialMembers(bob)
+	s.missCollectedDeletion(waiting, "bob/temporary")
+	s.restartHosts(waiting)
+	s.awaitEvent("digest_differed")
+	killHosts(second)
+	s.fillGroup()
+	// After a collected deletion of any key, the check of a copy covers the older rows too.
+	s.commitBatch(makePut("bob/other", "1"))
+	deletedAt := s.commitBatch(makeDelete("bob/other"))
+	s.waitUntil("the deletion is collected", func() bool { return leader.GetHorizons().Deletion >= deletedAt })
+	held := s.holdMessages(messages{class: verificationMessages.class, from: leader})
+	s.restartHosts(second)
+	s.runFor(stepTimeout)
+	requireEqual(s, "has_row_gaps", s.inspectReplica(bob, second).HasRowGaps, true)
+	held.releaseMessages()
+	s.awaitClosedRowGaps(second)
+	s.submitGet("bob/temporary").requireRows("bob/temporary=absent")
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 1)
+	s.submitGet("bob/temporary").requireRows("bob/temporary=absent")
+	s.requireVerification(simulation.AllKeys, verification.KeepDeletions, 1, 0)
+	s.awaitClosedRowGaps(waiting)
+}
+
 // startScriptWithKeptRow returns a replica that has kept a deleted row, and the last copy of bobSavings.
 func startScriptWithKeptRow(t *testing.T) (*script, *simulation.Host) {
 	s, complete := startScriptWithEarlierStore(t, clusterversion.Initial)
