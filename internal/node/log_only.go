@@ -17,6 +17,8 @@ const maxExitDelay = parakvv1.DefaultRequestTimeout
 type ReplacementError struct {
 	NodeID    kv.NodeID
 	Directory *directory.Directory
+	// MayHaveLastCopy is set if those voters may lack an older row that the intact tables of the store have.
+	MayHaveLastCopy bool
 }
 
 func (*ReplacementError) Error() string {
@@ -32,15 +34,18 @@ func (c *controlLoop) replaceLogOnlyNodeIfApproved() {
 	if !n.config.Store.HasLostRows() || !n.IsReady() {
 		return
 	}
-	deadline := time.Duration(math.MaxInt64)
-	visitShards(n.shards, func(s *shard) { deadline = s.host.LimitReplacementDeadline(deadline) }, func() {
+	deadline, mayHaveLastCopy := time.Duration(math.MaxInt64), false
+	visitShards(n.shards, func(s *shard) {
+		deadline = s.host.LimitReplacementDeadline(deadline)
+		mayHaveLastCopy = mayHaveLastCopy || s.host.MayHaveLastCopy()
+	}, func() {
 		switch now, exitDeadline := n.environment.ReadMonotonic(), time.Duration(n.exitDeadline.Load()); {
 		case now >= deadline:
 			n.exitDeadline.Store(0)
 		case exitDeadline == 0:
 			n.exitDeadline.Store(int64(now + maxExitDelay))
 		case n.requestBudget.GetUsedBytes() == 0 || now >= exitDeadline:
-			n.reportDataLoss(&ReplacementError{NodeID: n.id, Directory: n.GetDirectory()})
+			n.reportDataLoss(&ReplacementError{NodeID: n.id, Directory: n.GetDirectory(), MayHaveLastCopy: mayHaveLastCopy})
 		}
 	})
 }

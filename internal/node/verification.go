@@ -12,6 +12,12 @@ func (n *Node) StartVerification(spans kv.SpanSet, choice verification.Choice, d
 	return n.control.verifier.StartRun(spans, choice, done)
 }
 
+// CheckForLastCopies calls done on a loop. Its argument is replica.Host.MayHaveLastCopy for the whole node.
+func (n *Node) CheckForLastCopies(done func(mayHaveLastCopy bool)) {
+	mayHaveLastCopy := false
+	visitShards(n.shards, func(s *shard) { mayHaveLastCopy = mayHaveLastCopy || s.host.MayHaveLastCopy() }, func() { done(mayHaveLastCopy) })
+}
+
 // checkCopy is replica.Config.CheckCopy.
 func (s *shard) checkCopy(check replica.CopyCheck, done func(replica.CopyCheckResult)) {
 	control := s.node.control

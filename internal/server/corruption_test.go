@@ -24,7 +24,11 @@ var storedValue = testcheck.MakeRandomText(0, 1300)
 // stopClusterWithTables returns a stopped cluster and, for each node, the table in
 // which durableKey has storedValue.
 func stopClusterWithTables(t *testing.T) (*servertest.Cluster, []string) {
-	cluster := servertest.StartCluster(t, servertest.Options{})
+	return stopClusterWithOptionsAndTables(t, servertest.Options{})
+}
+
+func stopClusterWithOptionsAndTables(t *testing.T, options servertest.Options) (*servertest.Cluster, []string) {
+	cluster := servertest.StartCluster(t, options)
 	tables := make([]string, len(cluster.Endpoints))
 	// A start flushes the rows of the last checkpoint only, so the write buffers must fill.
 	for index := range cluster.Endpoints {

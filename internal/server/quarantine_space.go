@@ -21,7 +21,8 @@ import (
 
 // The quarantined store of a log-only node can take the space that its rebuild needs. The leaseholders approved
 // the replacement while both other voters of each group were current, so the store has no commit that those lack.
-// It is removed if the disk is full and those voters still have their rows. No other quarantine is ever removed.
+// It is removed if the disk is full and those voters still have their rows. No other quarantine is ever removed,
+// nor one with a replica that was uncompared or had a difference, because those voters may have lost its rows.
 
 const (
 	replacementFileName     = "REPLACED"

@@ -104,3 +104,15 @@ func TestRebuildFitsBesideAQuarantineThatMustStay(t *testing.T) {
 	}
 	testcheck.ExpectFailure(t, "A quarantine that may hold a last copy can take the space of its rebuild", violation)
 }
+
+func TestFullDiskKeepsTheQuarantineOfAnUncomparedNode(t *testing.T) {
+	t.Parallel()
+	cluster, tablePath := stopClusterWithUncomparedNode(t)
+	cluster.GetConfig(0).FS = quarantineFS{vfs.Default}
+	requireNoError(t, errors.Join(os.Truncate(tablePath, 100), cluster.RestartNode(0)))
+	connectNode(t, cluster.Endpoints[0]).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool { return status.NodeId > 3 && status.IsDiskFull })
+	time.Sleep(3 * time.Second) // The node checks once per second.
+	if !hasQuarantinedData(cluster.GetConfig(0).DataDirectory) {
+		t.Error("the quarantine was removed")
+	}
+}

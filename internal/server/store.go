@@ -12,6 +12,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/cluster/placement"
 	"github.com/lemonfield-pay/parakv/internal/node"
+	"github.com/lemonfield-pay/parakv/internal/server/frontend"
 	"github.com/lemonfield-pay/parakv/internal/server/membership"
 	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 	"github.com/lemonfield-pay/parakv/internal/storage/raftlog"
@@ -24,6 +25,8 @@ const (
 	maxReplacementCount   = 3
 	readinessPollInterval = 5 * time.Millisecond
 	peerCacheInterval     = 5 * time.Second
+	// lastCopyCheckTimeout keeps a stalled event loop from delaying the peer cache.
+	lastCopyCheckTimeout = time.Second
 )
 
 // runStores runs the store in the data directory, and a new one each time that
@@ -70,7 +73,7 @@ func (s *Server) quarantineData(cause error) error {
 	}
 	s.metrics.Count(metrics.DataQuarantined)
 	s.config.Logger.Error("this node's data is unusable; moved it aside, and joining as a new node", "cause", cause, "directory", destination)
-	if approval, isApproved := errors.AsType[*node.ReplacementError](cause); isApproved {
+	if approval, isApproved := errors.AsType[*node.ReplacementError](cause); isApproved && !approval.MayHaveLastCopy {
 		if err := writeReplacementRecord(destination, approval.Directory, approval.NodeID); err != nil {
 			s.config.Logger.Warn("could not record the approval of the replacement", "directory", destination, "error", err)
 		}
@@ -237,11 +240,18 @@ func (s *Server) runNode(ctx context.Context, store *mvcc.Store, member *members
 
 func (s *Server) maintainPeerCache(d *driver) {
 	var cachedVersion uint64
+	var isRedundant bool
 	for {
-		if current := d.node.GetDirectory(); current.Version != cachedVersion {
+		wasRedundant := isRedundant
+		ctx, cancel := context.WithTimeout(d.ctx, lastCopyCheckTimeout)
+		if mayHaveLastCopy, err := frontend.WaitForCallback(ctx, d.backend, d.node.CheckForLastCopies); err == nil {
+			isRedundant = !mayHaveLastCopy
+		}
+		cancel()
+		if current := d.node.GetDirectory(); current.Version != cachedVersion || isRedundant != wasRedundant {
 			cachedVersion = current.Version
 			cluster := membership.DescribeCluster(current)
-			cluster.StoreID = current.FindNode(d.node.GetID()).StoreID
+			cluster.StoreID, cluster.IsRedundant = current.FindNode(d.node.GetID()).StoreID, isRedundant
 			if err := s.dataDirectory.writePeerCache(cluster); err != nil {
 				s.config.Logger.Warn("could not write the peer cache", "error", err)
 			}

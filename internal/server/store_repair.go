@@ -27,12 +27,16 @@ func (s *Server) runStoreWithRepairs(ctx context.Context) error {
 		if s.isUnverifiedCopy {
 			return cause
 		}
-		if !errors.Is(cause, mvcc.ErrCorrupt) && mvcc.FindUnreadableTable(cause) == "" {
+		isUnreadable := mvcc.FindUnreadableTable(cause) != ""
+		if !errors.Is(cause, mvcc.ErrCorrupt) && !isUnreadable {
 			return s.classifyUnreadableFile(ctx, cause)
 		}
 		isRepaired, err := s.repairTables(ctx, cause)
 		switch {
 		case isRepaired:
+		case errors.Is(err, mvcc.ErrCorrupt) && isUnreadable && s.shouldKeepUnreadableRows(ctx):
+			// The error does not wrap err, so that the caller keeps the data.
+			return fmt.Errorf("%s; the data is kept: %w", err.Error(), errLastCopy)
 		case errors.Is(err, mvcc.ErrCorrupt):
 			if markErr := mvcc.MarkRowsLost(s.getStoreOptions()); errors.Is(markErr, os.ErrExist) {
 				return err

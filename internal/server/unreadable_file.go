@@ -16,7 +16,10 @@ import (
 
 // A read error can end, so unlike a wrong checksum it does not prove that data is lost. A node gives up a store or
 // a log with an unreadable file only if all groups serve without it, and all other nodes have their rows. Nodes that
-// share an outage of their disks therefore all keep their data.
+// share an outage of their disks therefore all keep their data. So does a node that may have the last copy of a row.
+
+var errLastCopy = errors.New("this node may have the last copy of a row, because its replicas are uncompared or differ; " +
+	"repair the file, or save the data directory and start the node with an empty one")
 
 // classifyUnreadableFile returns an error that matches node.ErrDataLoss if cause is a lasting read error
 // in a file of the closed store or log, and no group needs this node. Otherwise the result matches cause.
@@ -34,7 +37,14 @@ func (s *Server) classifyUnreadableFile(ctx context.Context, cause error) error 
 	return fmt.Errorf("%w: a file stays unreadable on a working disk: %w", node.ErrDataLoss, cause)
 }
 
-// checkClusterWithoutNode asks the nodes of the peer cache for the state of their cluster.
+// shouldKeepUnreadableRows reports whether a node with an unreadable table exits, instead of giving up all its rows for good.
+// It does so only for a possible last copy, and only while no group needs its vote.
+func (s *Server) shouldKeepUnreadableRows(ctx context.Context) bool {
+	cached, err := s.dataDirectory.readPeerCache()
+	return err == nil && !cached.IsRedundant && errors.Is(s.checkClusterWithoutNode(ctx), errLastCopy)
+}
+
+// checkClusterWithoutNode asks the nodes of the peer cache for the state of their cluster. The error matches errLastCopy only if that is intact.
 func (s *Server) checkClusterWithoutNode(ctx context.Context) error {
 	cached, err := s.dataDirectory.readPeerCache()
 	if err != nil {
@@ -50,7 +60,10 @@ func (s *Server) checkClusterWithoutNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return checkReportWithoutNode(report, cached.ID, s.address)
+	if err := checkReportWithoutNode(report, cached.ID, s.address); err != nil || cached.IsRedundant {
+		return err
+	}
+	return errLastCopy
 }
 
 // checkReportWithoutNode returns nil if the cluster with clusterID lacks nothing but its member at ownAddress.
@@ -61,14 +74,14 @@ func checkReportWithoutNode(report *clusterstatus.Report, clusterID uint64, ownA
 	if len(report.UnavailableGroups) > 0 {
 		return fmt.Errorf("unavailable_group_count=%d", len(report.UnavailableGroups))
 	}
-	if groups := report.Verification.DifferingGroupIDs; len(groups) > 0 {
-		return fmt.Errorf("group_ids=%v have replicas that differ, so this node may have the last copy of a row", groups)
-	}
 	for _, member := range report.Nodes {
 		isIntact := member.State == clusterstatus.NodeStateUp && !member.HasLostRows && !member.IsCatchingUp && !member.IsStalled && member.Transition == ""
 		if member.IsAbandoned || !isIntact && member.Address != ownAddress {
 			return fmt.Errorf("node_id=%d has state=%s and has_lost_rows=%t", member.NodeID, member.DescribeState(), member.HasLostRows)
 		}
+	}
+	if groups := report.Verification.DifferingGroupIDs; len(groups) > 0 {
+		return fmt.Errorf("group_ids=%v: %w", groups, errLastCopy)
 	}
 	return nil
 }

@@ -1,21 +1,27 @@
 package server_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/server"
 	"github.com/lemonfield-pay/parakv/internal/server/servertest"
+	"github.com/lemonfield-pay/parakv/internal/storage/mvcc"
 )
 
 // makeFailingReadFS returns EIO for each read of a file whose path satisfies isFailing.
@@ -153,4 +159,62 @@ func TestNodeWithADamagedTableInodeKeepsVoting(t *testing.T) {
 	node := connectNode(t, cluster.Endpoints[0])
 	node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetHasLostRows)
 	node.commitPuts(makePut(durableKey, "new"))
+}
+
+// stopClusterWithUncomparedNode returns a cluster that runs without node 0, whose replicas are uncompared, and a table of that node.
+func stopClusterWithUncomparedNode(t *testing.T) (*servertest.Cluster, string) {
+	cluster, _ := stopClusterWithOptionsAndTables(t, servertest.Options{
+		Configure: func(_ int, config *server.Config) { config.InitialVersion = clusterversion.Initial },
+	})
+	// A store of v0.2.0 lacks this row.
+	store, err := mvcc.Open(mvcc.Options{Directory: filepath.Join(cluster.GetConfig(0).DataDirectory, "store")})
+	requireNoError(t, err)
+	session := store.NewSession()
+	session.DeleteMetadata([]byte("uncompared-marks"))
+	session.Commit()
+	session.Close()
+	requireNoError(t, errors.Join(store.Flush(), store.Close()))
+	// No pass can finish without node 2.
+	requireNoError(t, errors.Join(cluster.RestartNode(0), cluster.RestartNode(1)))
+	connectNode(t, cluster.Endpoints[0]).requireValue(durableKey, storedValue)
+	path := stopNodeAndFindTable(t, cluster, 0)
+	requireNoError(t, cluster.RestartNode(2))
+	connectNode(t, cluster.Endpoints[2]).commitPuts(makePut([]byte("other"), "v"))
+	return cluster, path
+}
+
+func TestUncomparedNodeKeepsItsDataDuringReadErrors(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"segment", "table"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, tablePath := stopClusterWithUncomparedNode(t)
+			config := makeFileUnreadable(cluster, 0, map[string]string{"segment": ".segment", "table": filepath.Base(tablePath)}[name])
+			requireNoError(t, cluster.RestartNode(0))
+			for hasFailed := false; !hasFailed; {
+				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				cluster.WaitForFailure(ctx)
+				hasFailed = ctx.Err() == nil
+				cancel()
+				if hasQuarantinedData(config.DataDirectory) {
+					t.Fatal("the node has quarantined its data")
+				}
+			}
+			if err := cluster.WaitForExit(0); !strings.Contains(fmt.Sprint(err), "last copy") {
+				t.Fatalf("error=%v, expected a possible last copy", err)
+			}
+			config.FS = nil
+			requireNoError(t, cluster.RestartNode(0))
+			waitUntil(t, func() error {
+				content, err := os.ReadFile(filepath.Join(config.DataDirectory, "peers.json"))
+				if err == nil && !strings.Contains(string(content), `"is_redundant":true`) {
+					return fmt.Errorf("peer_cache=%s, expected is_redundant after the first comparison", content)
+				}
+				return err
+			})
+			connectNode(t, cluster.Endpoints[0]).waitForStatus(func(status *parakvv1.GetNodeStatusResponse) bool {
+				return status.Initialized && status.NodeId <= 3 && !status.HasLostRows
+			})
+		})
+	}
 }

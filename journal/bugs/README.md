@@ -145,6 +145,7 @@ The [design decisions](../README.md) have their own index.
 - [A move at a low copy rate never finished](replication/throttled-stream-is-refused.md)
 - [A restart during a pending move deleted the last copy of a row](replication/pending-move-deletes-the-last-copy.md)
 - [After an upgrade, a lost node was rebuilt only after the repair delay](replication/lost-voter-waits-for-the-repair-delay.md)
+- [A blocked move kept a group from replacing a lost voter](replication/blocked-move-delays-a-repair.md)
 - [A node that was upgraded during a long stop made the majority refuse intact keys](replication/kept-rows-are-refused-by-the-majority.md)
 - [`upgrade finalize` never ended while an unresolved row blocked a move](replication/blocked-move-prolongs-the-finalization.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)
@@ -229,6 +230,7 @@ The [design decisions](../README.md) have their own index.
 - [Two exhausted voters served no reads](storage/two-exhausted-voters-serve-no-reads.md)
 - [The queue of preloads had no limit](storage/unbounded-preload-queue.md)
 - [An unreadable file ended its node at each start](storage/unreadable-file-ends-node-at-each-start.md)
+- [Read errors made an uncompared node give up the last copy of a row](storage/read-errors-quarantine-a-last-copy.md)
 - [An unreadable table ended its node at each start](storage/unreadable-table-ends-node-at-each-start.md)
 - [A replica copy omitted rows beside large values](storage/copy-omits-rows-beside-large-values.md)
 - [A software error discarded an intact store](storage/software-error-discards-an-intact-store.md)

@@ -152,9 +152,12 @@ func (r *Replica) isRepairing() bool {
 }
 
 // findReplacement returns a listed replica that is not a voter, and the voter of
-// its zone. It prefers a zone without a healthy voter, and skips its own.
+// its zone. It prefers a zone whose voter may leave, then one without a healthy voter, and skips its own.
 func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.ReplicaID) {
 	getZone := func(id kv.ReplicaID) string { return r.context.Directory.FindNode(id.Node()).Zone }
+	isBlocked := func(joining, leaving kv.ReplicaID) bool {
+		return joining.Node() != leaving.Node() && r.mayHaveOnlyCopy(leaving)
+	}
 	for _, id := range listed {
 		if slices.Contains(r.membership.Voters, id) || getZone(id) == getZone(r.id) {
 			continue
@@ -164,7 +167,7 @@ func (r *Replica) findReplacement(listed []kv.ReplicaID) (joining, leaving kv.Re
 		if voter.Node() == id.Node() && r.membership.DirectoryVersion >= id.DirectoryVersion() {
 			continue // Placement lists the voter again.
 		}
-		if joining == 0 || !r.isHealthy(r.findFollower(voter)) {
+		if joining == 0 || !isBlocked(id, voter) && (isBlocked(joining, leaving) || !r.isHealthy(r.findFollower(voter))) {
 			joining, leaving = id, voter
 		}
 	}

@@ -70,6 +70,9 @@ func (r *Replica) mayDiffer() bool {
 	return r.verification.HasDifference || r.verification.isUncompared
 }
 
+// MayHaveLastCopy reports whether any replica may have a row that the other voters lack.
+func (h *Host) MayHaveLastCopy() bool { return slices.ContainsFunc(h.replicas, (*Replica).mayDiffer) }
+
 // ListUncomparedGroups returns the groups of the uncompared voters. hasLearners tells of further replicas, which a pass would omit.
 func (h *Host) ListUncomparedGroups() (groups []kv.GroupID, hasLearners bool) {
 	for _, r := range h.replicas {

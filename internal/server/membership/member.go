@@ -51,6 +51,8 @@ type Cluster struct {
 	Addresses []string `json:"addresses"`
 	// StoreID is the store that was a member of the cluster, or zero if it is unknown.
 	StoreID uint64 `json:"store_id,omitempty"`
+	// IsRedundant is set if no replica of that store was uncompared or had a difference. v0.2.1 and earlier omit it.
+	IsRedundant bool `json:"is_redundant,omitempty"`
 }
 
 // Registration is what a store that was admitted knows of its node.

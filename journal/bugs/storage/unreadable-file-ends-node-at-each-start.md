@@ -32,4 +32,4 @@ On ext4, with one changed byte in the inode of a segment, `MANIFEST`, `END`, `ST
 
 **A last copy.** A model that wrote none of the code then noticed, by reading, that the check of the cluster ignored groups whose replicas differ.
 Such a node may have the last copy of a row, so it now keeps its data. `TestOnlyAnIntactClusterAllowsTheQuarantineOfAnUnreadableFile` has the case.
-A group that is only uncompared does not count: no pass can finish without the node, and the repair delay would replace it anyway.
+A group that was only uncompared did not count at first, which [lost a row](read-errors-quarantine-a-last-copy.md).

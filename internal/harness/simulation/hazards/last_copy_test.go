@@ -1,6 +1,8 @@
 package hazards
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,6 +123,31 @@ func TestPendingDecommissionKeepsTheLastCopyOfARowDuringARestart(t *testing.T) {
 			s.runFor(detectionPeriod)
 			s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
 			s.requireSuccess(s.checkSavings())
+		})
+	}
+}
+
+// The pending move of the waiting voter must stay blocked, and no pass can unblock it without the lost voter's successor.
+func TestBlockedMoveDelaysNoReplacementOfALostVoter(t *testing.T) {
+	for _, waitingIndex := range []int{1, 2} {
+		t.Run(fmt.Sprintf("waiting_index=%d", waitingIndex), func(t *testing.T) {
+			s := startScriptWithCollection(t)
+			members := s.listMembersOfBob()
+			waiting, lost := members[waitingIndex], members[3-waitingIndex]
+			s.setRepairDelay(s.rival, time.Hour)
+			removeUncomparedMarks(waiting)
+			s.missCollectedDeletion(waiting, "bob/temporary")
+			s.restartHosts(waiting)
+			s.awaitEvent("digest_differed")
+			s.listReplica(s.cluster.Hosts[slices.IndexFunc(s.cluster.Hosts, func(host *simulation.Host) bool { return host.Zone == waiting.Zone && host != waiting })])
+			s.runFor(time.Second)
+			id := lost.GetID()
+			lost.Wipe()
+			s.restartHosts(lost)
+			s.waitUntil("the lost voter is replaced", func() bool { return !containsHost(s.awaitLeaseholder(bob).Voters, id) })
+			requireEqual(s, "is_voter", containsHost(s.awaitLeaseholder(bob).Voters, waiting.GetID()), true)
+			s.requireVerification(simulation.AllKeys, verification.KeepDeletions, 1, 0)
+			s.awaitReplacement(bob, waiting.GetID())
 		})
 	}
 }
