@@ -62,9 +62,7 @@ func (r *run) abandonDeadNodes() (waits []deadNodeWait, err error) {
 func (r *run) abandonUnawaitedNodes() error {
 	c := r.cluster
 	for _, member := range c.GetLatestDirectory().Nodes {
-		// A host whose join has lost its response has no ID yet, but is not dead.
-		isJoining := slices.ContainsFunc(c.Hosts, func(h *Host) bool { return h.joining && !h.destroyed && h.address == member.Address })
-		if c.FindHost(member.ID) != nil || !member.HasAddress() || isJoining {
+		if c.FindHost(member.ID) != nil || !member.HasAddress() {
 			continue
 		}
 		r.injector.faultCounts["node_abandoned"]++

@@ -162,10 +162,14 @@ func (h *Host) requestJoin(storeID uint64) {
 			return
 		}
 		peer.schedule(c.Network.ZoneDelay, func() {
-			peer.node.RegisterNode(storeID, h.quarantinedStoreID, h.address, h.Zone, h.getSupportedVersions(), func(id kv.NodeID, admitted *directory.Directory, err error) {
+			requestedID, quarantinedID := storeID, h.quarantinedStoreID
+			peer.node.RegisterNode(requestedID, quarantinedID, h.address, h.Zone, h.getSupportedVersions(), func(id kv.NodeID, admitted *directory.Directory, err error) {
 				c.tracer.writeLine("%v registered address=%s as node=%d error=%v", peer.host, h.address, id, err)
 				if errors.Is(err, placement.ErrNodeAbandoned) || errors.Is(err, placement.ErrNodeDecommissioning) || errors.Is(err, placement.ErrNodeDecommissioned) {
 					h.quarantinedStoreID = 0 // The operator empties the data directory.
+					if quarantinedID == 0 && requestedID == storeID {
+						storeID++ // The joining store itself has left, after a join that lost its response.
+					}
 				}
 				if errors.Is(err, clusterversion.ErrUnsupported) {
 					h.HasNextRelease = true
