@@ -34,11 +34,17 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 | `TestUnresolvedRowOutlastsTheReplicaWithItsRightValue` | It sets a repair delay of 1 s, because it relied on the bug | Kept |
 | The ballast of `parakv chaos` | As strict toward the cluster, but it removes a stall of the generator that failed 2 of 8 runs | Kept after a review, and listed in the known issues |
 | `TestStarvedNodeThatIsPromptWhileIdleRegainsNoLease` | As strict. It supplies the result of the CPU probe, which no test runs | Kept |
-| Python's test of silent addresses | Looser than its first form: one clean round of five suffices, because a stall rightly repeats them | Kept |
+| Python's test of silent addresses | Looser than its first form: one clean round of five sufficed, so a client could repeat the addresses once after each start | Restored. Each of up to five new clients runs the whole first form, because a stall rightly repeats them. A client that ignores the rank of addresses fails it. Neither form notices the removal of a condition of `demote_address` |
 | `removeUncomparedMarks` | It writes the marks itself, so its callers skip the upgrade | Kept. Two new tests cover the upgrade |
 | `TestAbandonmentAtTheInitialVersionReturnsOnceItIsRecorded` | It asserts nothing if the record is pending | Kept |
-| The proxy of the transport's tests | The test was wrong: a redial during its cleanup met a closed listener, and failed one run of CI | It reports a failed dial only while the test runs. Not reviewed |
-| The operator of the abandonment seeds | The test was wrong: in seed 97002392 it abandoned a live host whose join had lost its response | It spares such hosts. Not reviewed |
+| The proxy of the transport's tests | The test was wrong: a redial during its cleanup met a closed listener, and failed one run of CI | Kept after a review. It ignores a failed dial only once the test's context has ended, which is after the last assertion |
+| The operator of the abandonment seeds | Narrower: after seed 97002392 it spared each node with the address of a joining host, also a dead one. The node was right to refuse the abandoned store, but the simulated host kept its store ID after emptying its directory | Restored. The host now takes a new store ID. At 447de465 the seed fails without that, and passes with it |
+| `TestLapsingLeaseServesACoordinatorInAnotherZone` | Stricter: its expected failure at 365 ms is a plain test, and 370 and 375 ms are new | Kept |
+| The hazards of `upgrade_test.go` | As strict: each keeps all assertions, and runs from every initial version | Kept |
+| `TestResponsesLoseOtherKeys` and `TestNextPageOfRangesStartsAtAReadableKey` | Stricter. The filter of ranges moved into the service with the second test, and `TestPagesOfRangesDoNotDependOnHiddenBoundaries` checks it through gRPC | Kept |
+| `TestLedgerIsExactWhileANodeIsIsolated` | Unchanged, but its two closures are named functions | Kept |
+| `TestConnectThroughTLS` | As strict. The test was outdated, because the client now rightly refuses a certificate without the role of a node. Two new tests check refusals | Kept |
+| `TestScanPageEndsWithinASecond` | Rightly removed with [its fix](../bugs/transactions/one-slow-result-delays-a-page.md): the seed runs something else after almost any change. A unit test has the cause, and every seed keeps the bound of 1 s | Kept |
 
 ## Leads without a reproduction or a fix
 

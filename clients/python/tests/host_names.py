@@ -68,16 +68,21 @@ def check_silent_addresses_are_tried_once(create_client: Callable[[], parakv.Cli
     with ExitStack() as stack:
         listeners = [stack.enter_context(socket.create_server((ip, port))) for ip in silent_ips]
         stack.enter_context(prepend_addresses(silent_ips))
-        client = stack.enter_context(create_client())
+        # A stall of the machine rightly makes a client try the other addresses again, so a new client repeats the run.
+        if all(count_repeated_connections(create_client, listeners) for _ in range(5)):
+            raise AssertionError("each client connected to the silent addresses after another had responded")
+
+
+def count_repeated_connections(create_client: Callable[[], parakv.Client], listeners: list[socket.socket]) -> int:
+    """Return the number of connections to listeners that a new client opens after its first call."""
+    count_connections(listeners)
+    with create_client() as client:
         client.open_snapshot()
         time.sleep(CONNECT_TIMEOUT_SECONDS)
         if count_connections(listeners) == 0:
             raise AssertionError("the client has not tried the silent addresses")
-        # Each feed opens a connection. A stall of the machine rightly makes the client try the other addresses again.
+        # Each feed opens a connection.
         for _ in range(5):
-            for _ in range(5):
-                with closing(client.read_changes(client.open_snapshot())) as feed:
-                    next(feed)
-            if count_connections(listeners) == 0:
-                return
-        raise AssertionError("the silent addresses got connections in each round after another had responded")
+            with closing(client.read_changes(client.open_snapshot())) as feed:
+                next(feed)
+        return count_connections(listeners)
