@@ -122,6 +122,40 @@ threading.Thread(target=parakv.Client, args=(endpoints,), daemon=True).start()
 is_starting.wait()
 """
 
+# The thread has the lock of stderr until 0.5 s after the last handler, as if it had been preempted in its write.
+PROGRAM_WITH_CLOSE_BEFORE_THE_EXIT = """
+import atexit, io, socket, sys, threading, time
+is_exiting, is_writing = threading.Event(), threading.Event()
+
+@atexit.register
+def wait_for_write():
+    is_exiting.set()
+    is_writing.wait()
+
+import parakv
+parakv._worker.ERROR_REPORT_TIMEOUT_SECONDS = 300
+silent_server = socket.create_server(("127.0.0.1", 0))
+client = parakv.Client([f"127.0.0.1:{silent_server.getsockname()[1]}"], timeout_seconds=300)
+atexit.register(client.close)
+
+class SlowFile(io.FileIO):
+    def write(self, data):
+        is_writing.set()
+        time.sleep(0.5)
+        return super().write(data)
+
+def print_errors():
+    for _ in range(int(sys.argv[1])):
+        try:
+            client.get_rows(["key"])
+        except Exception as error:
+            is_exiting.wait()
+            print(type(error).__name__, file=sys.stderr, flush=True)
+
+sys.stderr = io.TextIOWrapper(io.BufferedWriter(SlowFile(2, "w", closefd=False)))
+threading.Thread(target=print_errors, daemon=True).start()
+"""
+
 # From Python 3.13, multiprocessing clears the handlers in each forked process.
 PROGRAM_WITH_CLEARED_HANDLERS = """
 import atexit, socket, threading
@@ -155,6 +189,14 @@ class ExitTest(unittest.TestCase):
         command = [sys.executable, "-c", PROGRAM_WITH_NEW_AND_CLOSED_CLIENTS]
         result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
         self.assertEqual((result.returncode, result.stdout, result.stderr[-1000:]), (0, "[]\n", ""))
+
+    def test_exit_waits_for_a_daemon_thread_that_reports_the_error_of_a_closed_client(self) -> None:
+        # The thread ends after one call, or is blocked in the second.
+        for call_count in (1, 2):
+            with self.subTest(call_count=call_count):
+                command = [sys.executable, "-c", PROGRAM_WITH_CLOSE_BEFORE_THE_EXIT, str(call_count)]
+                result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+                self.assertEqual((result.returncode, result.stderr[-1000:]), (0, "ClientClosedError\n"))
 
     def test_clearing_exit_handlers_blocks_no_new_client(self) -> None:
         subprocess.run([sys.executable, "-c", PROGRAM_WITH_CLEARED_HANDLERS], timeout=120, check=True)

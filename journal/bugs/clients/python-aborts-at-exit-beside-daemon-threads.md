@@ -23,6 +23,18 @@ because `atexit._clear()`, which newer versions of `multiprocessing` call after 
 
 **Test.** `test_exit_blocks_daemon_threads_with_new_or_closed_clients` failed without it. The finder's script then had no crash in 370 processes with one client per call.
 
-**What remains.** With `atexit.register(client.close)` and daemon threads that print the error, 12 of 100 processes still aborted on a loaded machine, against the finder's 3 of 40.
-Those errors are raised before the last handler, as `close()` promises, and a handler may join such a thread, so the client cannot block it.
-The abort is CPython's: without the client, 57 of 60 processes aborted whose daemon threads raised an error just before the exit. A deterministic test would only test the interpreter.
+## A close just before the exit
+
+**Found by** the same model. It stayed open in v0.2.1.
+
+**Symptom.** With `atexit.register(client.close)` or a `close()` at the program's end, and daemon threads that print the error, processes still died of SIGABRT.
+
+**Cause.** Those errors are raised before the last handler, as `close()` promises, and a handler may join such a thread, so the client cannot block it.
+The abort is CPython's: without the client, 57 of 60 processes aborted whose daemon threads raised an error just before the exit. But the client wakes all those threads at that moment.
+
+**Fix.** A closed client records when it has returned to a daemon thread. After the last handler, the exit waits until that thread has ended or is blocked in its next call, for at most 1 s from the error.
+
+**Test.** `test_exit_waits_for_a_daemon_thread_that_reports_the_error_of_a_closed_client` failed without it. With uncaught errors in 8 threads on a loaded machine,
+the finder's script aborted 120 of 160 processes before, and none after. Their longest run took 0.5 s.
+
+**Cost and limits.** A daemon thread that catches the error and then waits for something else delays the exit by up to 1 s. One that still prints after that second can abort the process, like any daemon thread.

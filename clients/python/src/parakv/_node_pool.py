@@ -14,7 +14,7 @@ from parakv._channel import Channel
 from parakv._errors import ClientClosedError
 from parakv._node_connection import Metadata, NodeConnection
 from parakv._tls import TlsIdentity
-from parakv._worker import TICK_SECONDS, Worker
+from parakv._worker import TICK_SECONDS, Worker, wait_for_error_reports
 
 _MAX_REPLACEMENT_DELAY_SECONDS = 8 * SILENCE_TIMEOUT_SECONDS
 # Extends the limits of calls on a silent connection whose node responds on another, because its link is probably slow.
@@ -57,7 +57,6 @@ class NodePool:
         self._endpoints = [_Endpoint(address, self._open_connection(address)) for address in addresses]
         self._selection_counter = itertools.count()
         self._commits: set[_Commit] = set()
-        self._is_closed = False
         try:
             # Either _PoolCloser waits for this pool, or this thread observes the exit and starts no worker.
             _starting_pools.add(self)
@@ -69,7 +68,7 @@ class NodePool:
         self._worker.block_daemon_thread_at_exit()
 
     def check_open(self) -> None:
-        if self._is_closed:
+        if self._worker.is_client_closed:
             self._worker.block_daemon_thread_at_exit()
             raise ClientClosedError("the client is closed")
 
@@ -102,7 +101,7 @@ class NodePool:
             self._commits.discard(commit)
 
     def close(self) -> None:
-        self._is_closed = True
+        self._worker.is_client_closed = True
         self._worker.submit_task(self._cancel_calls)
         # A signal handler cannot wait for the commit that it has interrupted.
         if all(commit.thread_id != threading.get_ident() for commit in self._list_awaited_commits()):
@@ -132,7 +131,9 @@ class NodePool:
         self._stop_if_idle()
 
     def _stop_if_idle(self) -> None:
-        if not self._is_closed or any(time.monotonic() < commit.expiry_time for commit in self._list_awaited_commits()):
+        if not self._worker.is_client_closed:
+            return
+        if any(time.monotonic() < commit.expiry_time for commit in self._list_awaited_commits()):
             return
         while self._connections:
             self._connections.pop().close()
@@ -145,7 +146,7 @@ class NodePool:
         return connection
 
     def _add_stream_connection(self, connection: NodeConnection) -> None:
-        if self._is_closed:
+        if self._worker.is_client_closed:
             connection.close()
             return
         self._connections.append(connection)
@@ -196,6 +197,7 @@ class _PoolCloser:
             deadline = time.monotonic() + _CLOSE_TIMEOUT_SECONDS
             while _starting_pools and time.monotonic() < deadline:
                 time.sleep(0.001)
+            wait_for_error_reports()
         for pool in _open_pools.copy():
             pool.close_at_exit()
 

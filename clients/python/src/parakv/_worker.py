@@ -6,6 +6,23 @@ from collections.abc import Callable
 from queue import Empty, SimpleQueue
 
 TICK_SECONDS = 0.1
+ERROR_REPORT_TIMEOUT_SECONDS = 1
+
+# The latest time at which a call of a closed client has returned to each daemon thread.
+_return_time_by_thread_id: dict[int | None, float] = {}
+
+
+def wait_for_error_reports() -> None:
+    """Wait while a daemon thread may be printing the error of a closed client. Only the exiting thread may call this.
+
+    The wait for a thread ends with that thread, at its next call, or ERROR_REPORT_TIMEOUT_SECONDS after its error.
+    """
+    for thread in threading.enumerate():
+        while thread.ident != threading.get_ident() and thread in threading.enumerate():
+            return_time = _return_time_by_thread_id.get(thread.ident)
+            if return_time is None or time.monotonic() >= return_time + ERROR_REPORT_TIMEOUT_SECONDS:
+                break
+            time.sleep(0.001)
 
 
 class Worker:
@@ -25,6 +42,7 @@ class Worker:
         self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._tick_time = 0.0
         self._is_stopped = False
+        self.is_client_closed = False
         self.thread = threading.Thread(target=self._run_tasks, name="parakv-worker", daemon=True)
 
     def submit_task(self, task: Callable[[], None]) -> bool:
@@ -41,7 +59,11 @@ class Worker:
 
         The thread would report the error of its call. If it is stopped with the lock of stderr, the process aborts.
         """
+        # Either wait_for_error_reports finds this entry, or this thread observes the exit.
+        if self.is_client_closed and threading.current_thread().daemon:
+            _return_time_by_thread_id[threading.get_ident()] = time.monotonic()
         if self.is_daemon_thread_at_exit():
+            _return_time_by_thread_id.pop(threading.get_ident(), None)
             threading.Event().wait()
 
     def is_daemon_thread_at_exit(self) -> bool:
