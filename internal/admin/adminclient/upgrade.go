@@ -8,6 +8,9 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/timers"
 )
 
+// voterCount is the number of a group's voters, each of which is in another zone.
+const voterCount = 3
+
 // GetUpgradeStatus returns the versions of the cluster and of each node.
 func (p *Placement) GetUpgradeStatus(ctx context.Context) (status *parakvv1.UpgradeStatus, err error) {
 	err = p.call(ctx, func(ctx context.Context, service directoryServices) (err error) {
@@ -17,7 +20,8 @@ func (p *Placement) GetUpgradeStatus(ctx context.Context) (status *parakvv1.Upgr
 	return status, err
 }
 
-// FinalizeUpgrade activates the version of the nodes' binaries, and waits until every reachable replica writes it.
+// FinalizeUpgrade activates the version of the nodes' binaries, and waits until every reachable replica writes it,
+// and one of each group is reachable.
 func (p *Placement) FinalizeUpgrade(ctx context.Context) (status *parakvv1.UpgradeStatus, err error) {
 	err = p.call(ctx, func(ctx context.Context, service directoryServices) (err error) {
 		status, err = service.FinalizeUpgrade(ctx, &parakvv1.FinalizeUpgradeRequest{})
@@ -27,7 +31,7 @@ func (p *Placement) FinalizeUpgrade(ctx context.Context) (status *parakvv1.Upgra
 		return nil, err
 	}
 	activeVersion := status.ActiveVersion
-	for status.State == parakvv1.UpgradeState_UPGRADE_STATE_FINALIZING {
+	for status.State == parakvv1.UpgradeState_UPGRADE_STATE_FINALIZING || mayOmitGroup(status) {
 		err = timers.SleepFor(ctx, layoutPollInterval)
 		if err == nil {
 			status, err = p.GetUpgradeStatus(ctx)
@@ -37,4 +41,15 @@ func (p *Placement) FinalizeUpgrade(ctx context.Context) (status *parakvv1.Upgra
 		}
 	}
 	return status, nil
+}
+
+// mayOmitGroup reports whether all voters of a group may be unreachable. The state then omits that group's pending comparison.
+func mayOmitGroup(status *parakvv1.UpgradeStatus) bool {
+	zones := map[string]bool{}
+	for _, node := range status.Nodes {
+		if !node.Reachable {
+			zones[node.Zone] = true
+		}
+	}
+	return len(zones) >= voterCount
 }
