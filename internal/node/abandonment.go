@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -69,6 +70,11 @@ func (n *Node) listAbandonedNodes() []kv.NodeID {
 		return *abandoned
 	}
 	return nil
+}
+
+// HasUnrecordedAbandonment reports whether the node knows of an abandonment that d lacks. Any goroutine may call it.
+func (n *Node) HasUnrecordedAbandonment(d *directory.Directory) bool {
+	return slices.ContainsFunc(n.listAbandonedNodes(), func(id kv.NodeID) bool { return !d.HasAbandonedNode(id) })
 }
 
 // hasMissedAbandonment reports whether the sender of header, which is nil for the node itself, knows more abandonments.

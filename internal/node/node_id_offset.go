@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 )
 
@@ -37,7 +36,7 @@ func (n *Node) updateClockOffset(d *directory.Directory) {
 
 // getNodeIDOffset anticipates the record of an abandonment, because groups resume before d has it. Any goroutine may call it.
 func (n *Node) getNodeIDOffset(d *directory.Directory) uint32 {
-	if slices.ContainsFunc(n.listAbandonedNodes(), func(id kv.NodeID) bool { return !d.HasAbandonedNode(id) }) {
+	if n.HasUnrecordedAbandonment(d) {
 		return d.GetNextNodeIDOffset()
 	}
 	return d.Maintenance.GetNodeIDOffset()

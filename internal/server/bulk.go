@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -82,16 +83,12 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		EndedRestoreId: current.Maintenance.EndedRestoreID, DirectoryVersion: current.Version,
 		ClusterTime: uint64(clusterTime), ClockStep: describeStep(d.node.GetClockStep()), RestoreStep: describeStep(current.GetRestoreStep()),
 		LastRuleChangeTimestamp: uint64(lastRuleChange), PreviousRuleChangeTimestamp: uint64(previousRuleChange),
-		AbandonmentTimestamp: uint64(max(current.GetAbandonmentTime(), d.node.GetAbandonmentHorizon())),
 		ActiveClusterVersion: uint32(current.ActiveVersion),
 	}
 	for _, step := range d.node.GetStepHistory() {
 		response.StepHistory = append(response.StepHistory, describeStep(step))
 	}
-	response.LateAbandonmentTimestamp = uint64(current.GetLateAbandonmentTime())
-	if !current.HasLateAbandonmentTime() {
-		response.LateAbandonmentTimestamp = response.AbandonmentTimestamp
-	}
+	addAbandonmentTimes(response, current, d.node.GetAbandonmentHorizon(), d.node.HasUnrecordedAbandonment(current))
 	if current.Maintenance.HistoryStart.Microseconds() != 0 {
 		response.HistoryStart = uint64(current.Maintenance.HistoryStart)
 	}
@@ -99,6 +96,23 @@ func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequ
 		response.RestoreId, response.RestoredThrough = current.Maintenance.RestoreID, uint64(current.Maintenance.RestoredThrough)
 	}
 	return response, nil
+}
+
+// addAbandonmentTimes takes the node's GetAbandonmentHorizon and HasUnrecordedAbandonment.
+func addAbandonmentTimes(response *parakvv1.GetRestoreResponse, d *directory.Directory, horizon hlc.Timestamp, hasUnrecordedAbandonment bool) {
+	latest := uint64(max(d.GetAbandonmentTime(), horizon))
+	late := uint64(d.GetLateAbandonmentTime())
+	if !d.HasLateAbandonmentTime() {
+		late = latest
+	}
+	var original []uint64
+	for _, abandonment := range d.Abandonments {
+		original = append(original, cmp.Or(uint64(abandonment.GetRecordedTime()), late))
+	}
+	if hasUnrecordedAbandonment {
+		original = append(original, latest)
+	}
+	response.AbandonmentTimestamp, response.LateAbandonmentTimestamp, response.OriginalAbandonmentTimestamps = latest, late, original
 }
 
 func describeStep(step hlc.Step) *parakvv1.ClockStep {

@@ -136,6 +136,7 @@ The [design decisions](../README.md) have their own index.
 - [Key lists could delete the last copy of a row](replication/key-lists-delete-the-last-copy-of-a-row.md)
 - [A row on which the replicas were known to differ was served](replication/unresolved-row-is-served.md)
 - [An unresolved row was still served after the finalization](replication/unresolved-row-is-served-after-the-finalization.md)
+- [`upgrade finalize` succeeded while all voters of a differing group were down](replication/finalization-succeeds-without-a-differing-group.md)
 - [A waiting copy brought back disputes that the operator had decided](replication/copy-brings-back-decided-disputes.md)
 - [A catch-up deleted the last copy of a row](replication/key-list-deletes-the-last-copy.md)
 - [One unresolved row and a long absence made a group refuse new keys](replication/one-dispute-turns-off-all-key-lists.md)
@@ -450,6 +451,7 @@ The [design decisions](../README.md) have their own index.
 - [A follower replayed a marked backup before it failed](backup/follower-replays-a-marked-backup.md)
 - [The finalization ended feeds too late, or not at all](backup/finalization-and-earlier-abandonments.md)
 - [A backup's check for an abandonment passed without the system group](backup/abandonment-check-passes-without-the-system-group.md)
+- [After the finalization, a backup that had passed an abandonment was not marked](backup/finalization-hides-a-passed-abandonment.md)
 - [An abandonment made recently deleted keys read as if they had never existed](backup/abandonment-forgets-recent-deletions.md)
 - [`restore --abandon` skipped the check of the restored rows' ages](backup/abandoned-restore-skips-the-check-of-ages.md)
 - [A second restore counted the delay of the first as age](backup/second-restore-counts-the-first-delay.md)

@@ -347,8 +347,11 @@ type GetRestoreResponse struct {
 	// Zero unless v0.1.1 or an earlier release has abandoned a node. That happened at an unknown time before this one,
 	// and feeds may have passed it. Nodes of v0.2.0 and earlier releases do not set it.
 	LateAbandonmentTimestamp uint64 `protobuf:"varint,14,opt,name=late_abandonment_timestamp,json=lateAbandonmentTimestamp,proto3" json:"late_abandonment_timestamp,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The time of each abandonment, or late_abandonment_timestamp if it has none. Unlike abandonment_timestamp,
+	// a finalization does not change them. Nodes of v0.2.1 and earlier releases do not set them.
+	OriginalAbandonmentTimestamps []uint64 `protobuf:"varint,15,rep,packed,name=original_abandonment_timestamps,json=originalAbandonmentTimestamps,proto3" json:"original_abandonment_timestamps,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *GetRestoreResponse) Reset() {
@@ -477,6 +480,13 @@ func (x *GetRestoreResponse) GetLateAbandonmentTimestamp() uint64 {
 		return x.LateAbandonmentTimestamp
 	}
 	return 0
+}
+
+func (x *GetRestoreResponse) GetOriginalAbandonmentTimestamps() []uint64 {
+	if x != nil {
+		return x.OriginalAbandonmentTimestamps
+	}
+	return nil
 }
 
 // A duration at or before end_timestamp that does not count as age.
@@ -925,7 +935,7 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
 	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\xcf\x05\n" +
+	"\x11GetRestoreRequest\"\x97\x06\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +
@@ -943,7 +953,8 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x15abandonment_timestamp\x18\v \x01(\x04R\x14abandonmentTimestamp\x127\n" +
 	"\fstep_history\x18\f \x03(\v2\x14.parakv.v1.ClockStepR\vstepHistory\x124\n" +
 	"\x16active_cluster_version\x18\r \x01(\rR\x14activeClusterVersion\x12<\n" +
-	"\x1alate_abandonment_timestamp\x18\x0e \x01(\x04R\x18lateAbandonmentTimestamp\"e\n" +
+	"\x1alate_abandonment_timestamp\x18\x0e \x01(\x04R\x18lateAbandonmentTimestamp\x12F\n" +
+	"\x1foriginal_abandonment_timestamps\x18\x0f \x03(\x04R\x1doriginalAbandonmentTimestamps\"e\n" +
 	"\tClockStep\x12#\n" +
 	"\rend_timestamp\x18\x01 \x01(\x04R\fendTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x02 \x01(\x04R\x14durationMicroseconds\"\x94\x02\n" +

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 )
 
 // lostRowsSign is the loss sign of a node with clusterstatus.Node.HasLostRows.
@@ -143,7 +143,7 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 
 // isOutdatedRelease takes a buildinfo.GetVersion. Builds before v0.1.0 cannot run beside a later one.
 func isOutdatedRelease(version string) bool {
-	release, _, _ := strings.Cut(version, "+")
+	release := buildinfo.ParseRelease(version)
 	return release == "v0.1.0" || release == "v0.1.1"
 }
 

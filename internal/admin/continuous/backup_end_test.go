@@ -163,9 +163,26 @@ func TestRunningBackupChecksForAnAbandonmentAfterAStall(t *testing.T) {
 // The abandonment precedes the snapshot. The finalization has dated it again, and leaseholders of v0.2.0 have let the feed pass that date.
 func TestBackupThatPassesOnlyTheDateOfAFinalizationIsNotMarked(t *testing.T) {
 	m := &manifest{Snapshots: []snapshot{{Timestamp: 10}}, RecoveryPoint: 20}
-	var violation error
-	if abandonedAt := m.findPassedAbandonment(&parakvv1.GetRestoreResponse{AbandonmentTimestamp: 19, LateAbandonmentTimestamp: 5, ActiveClusterVersion: 2}); abandonedAt != 0 {
-		violation = fmt.Errorf("the backup is marked with abandoned_at=%d", abandonedAt)
+	for _, state := range []*parakvv1.GetRestoreResponse{
+		{AbandonmentTimestamp: 19, LateAbandonmentTimestamp: 5, OriginalAbandonmentTimestamps: []uint64{5}, ActiveClusterVersion: 2},
+		{AbandonmentTimestamp: 19, OriginalAbandonmentTimestamps: []uint64{5}, ActiveClusterVersion: 2},
+	} {
+		if abandonedAt := m.findPassedAbandonment(state); abandonedAt != 0 {
+			t.Errorf("state=%v: the backup is marked with abandoned_at=%d", state, abandonedAt)
+		}
 	}
-	testcheck.ExpectFailure(t, "A finalization beside v0.2.0 can mark an intact backup as mixed", violation)
+}
+
+// The latest time is that of a finalization or of another abandonment, and follows the recovery point.
+func TestLaterTimeDoesNotHideAPassedAbandonment(t *testing.T) {
+	m := &manifest{Snapshots: []snapshot{{Timestamp: 10}}, RecoveryPoint: 20}
+	for _, test := range []struct {
+		original []uint64
+		expected client.Timestamp
+	}{{[]uint64{15}, 15}, {[]uint64{5, 12, 15, 25}, 15}, {[]uint64{5, 25}, 0}, {[]uint64{22}, 0}} {
+		actual := m.findPassedAbandonment(&parakvv1.GetRestoreResponse{AbandonmentTimestamp: 25, OriginalAbandonmentTimestamps: test.original})
+		if actual != test.expected {
+			t.Errorf("original_timestamps=%v: abandoned_at=%d, expected %d", test.original, actual, test.expected)
+		}
+	}
 }

@@ -29,10 +29,16 @@ type mixedHistoryMark struct {
 
 // findPassedAbandonment returns the time of an abandonment of the cluster with state that the segments may pass, or zero.
 func (m *manifest) findPassedAbandonment(state *parakvv1.GetRestoreResponse) client.Timestamp {
-	abandonedAt := client.Timestamp(state.GetAbandonmentTimestamp())
-	if abandonedAt > m.RecoveryPoint {
-		// The backup has ended before that time, which protects it only if the time is exact.
-		abandonedAt = client.Timestamp(state.GetLateAbandonmentTimestamp())
+	timestamps := state.GetOriginalAbandonmentTimestamps()
+	if len(timestamps) == 0 {
+		timestamps = []uint64{state.GetAbandonmentTimestamp()} // An earlier release reports only the latest.
+	}
+	// A backup that has ended before the time of an abandonment is protected only if that time is exact.
+	abandonedAt := client.Timestamp(state.GetLateAbandonmentTimestamp())
+	for _, timestamp := range timestamps {
+		if client.Timestamp(timestamp) <= m.RecoveryPoint {
+			abandonedAt = max(abandonedAt, client.Timestamp(timestamp))
+		}
 	}
 	if abandonedAt <= m.Snapshots[0].Timestamp {
 		return 0

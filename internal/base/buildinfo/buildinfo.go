@@ -4,6 +4,7 @@ package buildinfo
 
 import (
 	"runtime/debug"
+	"strings"
 	"sync"
 
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
@@ -17,6 +18,12 @@ const shortRevisionLength = 7
 // GetVersion returns Release for the commit with that tag, or for source without
 // version control. For any other commit it appends the hash, as in "v0.1.1+1a2b3c4".
 func GetVersion() string { return getCachedVersion() }
+
+// ParseRelease returns the result of any binary's GetVersion without the commit.
+func ParseRelease(version string) string {
+	release, _, _ := strings.Cut(version, "+")
+	return release
+}
 
 var getCachedVersion = sync.OnceValue(func() string {
 	version := Release

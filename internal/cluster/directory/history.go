@@ -42,11 +42,17 @@ func (d *Directory) GetAbandonmentTime() hlc.Timestamp {
 	}
 	latest := d.getValue(abandonmentTimeSubject)
 	for _, abandonment := range d.Abandonments {
-		if abandonment.hasTime() {
-			latest = max(latest, hlc.Timestamp(abandonment.HistoryID|hlc.MaxNodeID))
-		}
+		latest = max(latest, abandonment.GetRecordedTime())
 	}
 	return latest
+}
+
+// GetRecordedTime returns the time in HistoryID, or zero for a record of v0.1.1 or an earlier release.
+func (a *Abandonment) GetRecordedTime() hlc.Timestamp {
+	if !a.hasTime() {
+		return 0
+	}
+	return hlc.Timestamp(a.HistoryID | hlc.MaxNodeID)
 }
 
 func (a *Abandonment) hasTime() bool { return a.HistoryID%2 == 0 }
@@ -86,12 +92,14 @@ func (d *Directory) HasLateAbandonmentTime() bool {
 	return d.getValue(lateTimeSubject) != 0 || !d.HasUndatedAbandonment()
 }
 
-// EndPositionsOfEarlierReleases ends every feed position if an earlier release has recorded the latest abandonment, because a feed
-// may have passed that on nodes of v0.1.1. d is a successor that is not published yet, and whose version excludes that release.
+// HasAbandonmentOfEarlierRelease reports whether v0.2.0 or an earlier release has recorded the latest abandonment.
+func (d *Directory) HasAbandonmentOfEarlierRelease() bool {
+	return d.GetHistoryID(d.Version) != d.GetHistoryID(d.getCommandVersion(offsetRecordSubject))
+}
+
+// EndPositionsOfEarlierReleases ends every feed position, because a feed may have passed the abandonment of HasAbandonmentOfEarlierRelease
+// on nodes of v0.1.1. d is a successor that is not published yet, and whose version excludes that release.
 func (d *Directory) EndPositionsOfEarlierReleases() {
-	if d.GetHistoryID(d.Version) == d.GetHistoryID(d.getCommandVersion(offsetRecordSubject)) {
-		return
-	}
 	if !d.HasUndatedAbandonment() {
 		d.putValue(lateTimeSubject, d.GetLateAbandonmentTime()+1)
 	}

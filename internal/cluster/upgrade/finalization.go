@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
@@ -46,7 +47,19 @@ func FindTarget(reports *placement.LoadReport) (clusterversion.Version, error) {
 	if len(outdated) > 0 {
 		return 0, fmt.Errorf("%w: node_ids=%v lack cluster_version=%d; restart them with the new binary", ErrMixedReleases, outdated, target)
 	}
+	// A leaseholder of v0.2.0 does not stop its feeds for EndPositionsOfEarlierReleases, so they would pass the new date.
+	if target > reports.Directory.ActiveVersion && endsPositions(reports.Directory) {
+		outdated = listMembers(reports, func(report *wire.NodeReport) bool { return buildinfo.ParseRelease(report.Versions.Release) == "v0.2.0" })
+		if len(outdated) > 0 {
+			return 0, fmt.Errorf("%w: node_ids=%v run v0.2.0, which cannot end the feeds after an earlier release's abandonment; restart them with the new binary", ErrMixedReleases, outdated)
+		}
+	}
 	return target, nil
+}
+
+// endsPositions reports whether the finalization that follows d ends all feed positions.
+func endsPositions(d *directory.Directory) bool {
+	return !d.ActiveVersion.HasGate(clusterversion.HistoryTimes) && d.HasAbandonmentOfEarlierRelease()
 }
 
 // RaiseVersion returns the successor of the reports' directory in which target is active.
@@ -58,7 +71,7 @@ func RaiseVersion(reports *placement.LoadReport, target clusterversion.Version) 
 	}
 	next := reports.Directory.MakeSuccessor()
 	next.ActiveVersion = max(next.ActiveVersion, target)
-	if !reports.Directory.ActiveVersion.HasGate(clusterversion.HistoryTimes) {
+	if endsPositions(reports.Directory) {
 		next.EndPositionsOfEarlierReleases()
 	}
 	return next, nil

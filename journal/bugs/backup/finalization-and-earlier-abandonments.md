@@ -22,4 +22,12 @@ proposed one, and feeds stalled. Every node now does. `TestNodeOutsideTheSystemG
 ## A needless mark
 
 A model that wrote none of the code then finalized through a drained node of the new build, beside leaseholders of v0.2.0. Those do not stop their feeds for the new date, so a backup passed it by 9 ms
-and was marked as mixed. That is open, and no fix was tried. `GetRestore` would have to tell the date of a finalization from the time of an abandonment.
+and was marked as mixed.
+
+**Fix.** A finalization that would ask for a date is refused while a node runs v0.2.0, before any marker changes. The mark also [ignores that date](finalization-hides-a-passed-abandonment.md), which covers a
+finalization through a node of v0.2.1. That alone would not do, because the backup command may get its response from a node of v0.2.0.
+
+**Tests.** `TestFinalizationThatEndsPositionsIsRefusedBesideV020` and `TestBackupThatPassesOnlyTheDateOfAFinalizationIsNotMarked` each failed without their part. The latter was the expected failure, and its response
+now has the new field. In the finder's script, the command is refused. After the rolling restart it succeeds, and the promoted standby equals the model of 4,853 transfers.
+
+**Cost.** Such a cluster must finish its rolling restart before it finalizes.

@@ -17,3 +17,4 @@ waited for another node, so did reads at new commit timestamps, for 5 to 8 of 29
 |---|---|
 | Accept the present offset until the record | A lost commit from clocks that were ahead has the same bits, so a read there would return a wrong answer |
 | Return `UNAVAILABLE` for it | The read still fails, and no retry succeeds once this release has written the record |
+| Refuse the abandonment beside v0.1.2 and v0.2.0, as beside v0.1.1 | The waiting groups would serve nothing until every running node is upgraded, whereas now only reads at chosen timestamps fail |
