@@ -50,6 +50,13 @@ func (m *Push) SetIdleLimit(idleLimit time.Duration) { m.ReadTimestamp = hlc.Tim
 // GetIdleLimit returns the argument of SetIdleLimit, or zero. It requires BlockedKey.
 func (m *Push) GetIdleLimit() time.Duration { return time.Duration(m.ReadTimestamp) }
 
+// RequestLimitStatus asks for a Progress with a LimitStatus. It requires BlockedKey, beside which
+// every release ignores NeedsResolution. A coordinator of v0.2.1 or earlier does not respond.
+func (m *Push) RequestLimitStatus() { m.NeedsResolution = true }
+
+// IsLimitStatusRequested requires BlockedKey.
+func (m *Push) IsLimitStatusRequested() bool { return m.NeedsResolution }
+
 func (m *Push) Code(c *codec.Codec) {
 	m.ID.Code(c)
 	c.Bytes(&m.WoundKey)
@@ -81,6 +88,27 @@ type Progress struct {
 }
 
 func (*Progress) GetKind() Kind { return KindProgress }
+
+// LimitStatus tells whether a transaction has been aborted at its blocking limit or idle limit. It only rises.
+type LimitStatus uint8
+
+// The values of LimitStatus.
+const (
+	LimitUnknown LimitStatus = iota
+	LimitNotReached
+	LimitReached
+)
+
+// SetLimitStatus uses a Timestamp that no clock issues. Every transaction commits above it, so the message is true for every release.
+func (m *Progress) SetLimitStatus(status LimitStatus) { m.Timestamp = hlc.Timestamp(status) }
+
+// GetLimitStatus returns the argument of SetLimitStatus, or LimitUnknown.
+func (m *Progress) GetLimitStatus() LimitStatus {
+	if m.Timestamp > hlc.Timestamp(LimitReached) {
+		return LimitUnknown
+	}
+	return LimitStatus(m.Timestamp)
+}
 
 func (m *Progress) Code(c *codec.Codec) {
 	m.ID.Code(c)

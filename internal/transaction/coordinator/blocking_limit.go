@@ -7,6 +7,7 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 	"github.com/lemonfield-pay/parakv/internal/transaction/commitstate"
 )
 
@@ -19,7 +20,8 @@ import (
 //  2. The coordinator adds up the time between these reports, except while the transaction itself waits for the cluster.
 //  3. At the limit, or at the first report after the client has been idle for that long, it aborts the transaction.
 //  4. The retry has twice the limit, so that a slow transaction can finish, up to the setting max-blocking-time.
-//  5. The first attempts that were queued behind such a transaction get a shorter limit on their idle time from the leaseholder.
+//  5. The coordinator tells the leaseholders whether the transaction has reached its limit. If so, they give the
+//     first attempts that were queued behind it a shorter limit on their idle time.
 
 // maxLimitDoublingCount takes the limit past parakvv1.MaxTimeout.
 const maxLimitDoublingCount = 10
@@ -32,6 +34,8 @@ type blockingState struct {
 	reportedAt time.Duration
 	// abortCount counts the attempts that were aborted at their limit.
 	abortCount uint32
+	// blockedGroups are the leaseholders that have asked for the wire.LimitStatus.
+	blockedGroups []awaitingGroup
 }
 
 func (t *transaction) getBlockingLimit() time.Duration {
@@ -42,6 +46,20 @@ func (t *transaction) getBlockingLimit() time.Duration {
 // isKeptOpen reports whether the transaction is interactive and has not started to commit.
 func (t *transaction) isKeptOpen() bool {
 	return t.getState() == commitstate.Open && (len(t.steps) == 0 || !t.steps[0].isCommit)
+}
+
+// addBlockedGroup responds to each report, because a response may be lost and a new leaseholder has none.
+func (t *transaction) addBlockedGroup(group awaitingGroup) {
+	if !slices.Contains(t.blocking.blockedGroups, group) {
+		t.blocking.blockedGroups = append(t.blocking.blockedGroups, group)
+	}
+	t.sendLimitStatus(group, wire.LimitNotReached)
+}
+
+func (t *transaction) sendLimitStatus(to awaitingGroup, status wire.LimitStatus) {
+	progress := &wire.Progress{ID: t.meta.ID}
+	progress.SetLimitStatus(status)
+	t.sendToGroup(to, progress)
 }
 
 // handleBlockingReport follows the report that a request waits for the transaction's lock on key. idleLimit is that of wire.Push.
@@ -64,7 +82,7 @@ func (t *transaction) handleBlockingReport(key []byte, idleLimit time.Duration) 
 		t.checkIdleLimit(key, idleLimit)
 		return
 	}
-	t.markConnectionSilent()
+	t.connection.markSilent()
 	failure := parakvv1.NewError(reasonConflict, "transaction %v stayed open for blocking_limit=%v while another request needed its lock on key %.200q or the space of its locks", t.meta.ID, limit, key)
 	failure.Key = slices.Clone(key)
 	t.abortAtBlockingLimit(failure)
@@ -75,20 +93,21 @@ func (t *transaction) checkIdleLimit(key []byte, idleLimit time.Duration) {
 	if idleLimit == 0 || t.blocking.abortCount > 0 || t.getIdleTime() < max(idleLimit, t.MinBlockingLimit) {
 		return
 	}
-	t.markConnectionSilent()
+	t.connection.markSilentSince(t.idleSince) // Until then, the client may have been waiting for responses.
 	failure := parakvv1.NewError(reasonConflict, "transaction %v was idle for idle_limit=%v while another request needed its lock on key %.200q, whose previous holder had reached its blocking limit",
 		t.meta.ID, idleLimit.Round(time.Millisecond), key)
 	failure.Key = slices.Clone(key)
-	t.context.Metrics.Count(metrics.BlockingLimitReached)
-	t.blocking.abortCount++
-	t.abort(failure)
+	t.abortAtLimit(failure)
 }
 
-// markConnectionSilent lets a whole blocking limit of the connection's silence abort its other transactions.
-func (t *transaction) markConnectionSilent() {
-	if t.connection != nil {
-		t.connection.markSilent(t.context.Now)
+// abortAtLimit applies to either limit. The leaseholders need the status before the release of the locks.
+func (t *transaction) abortAtLimit(failure *parakvv1.Error) {
+	t.context.Metrics.Count(metrics.BlockingLimitReached)
+	for _, group := range t.blocking.blockedGroups {
+		t.sendLimitStatus(group, wire.LimitReached)
 	}
+	t.blocking.abortCount++
+	t.abort(failure)
 }
 
 // isWaitingForCluster reports whether a call of the transaction waits for a lock, or for a failover.
@@ -111,20 +130,21 @@ func (t *transaction) getSilenceTime() time.Duration {
 	if (!t.sendsHeartbeats && !t.connection.isMarkedSilent()) || slices.ContainsFunc(t.steps, func(s *step) bool { return s.isCommit }) {
 		return 0
 	}
-	return t.context.Now - t.connection.getActivityTime()
+	if t.sendsHeartbeats {
+		return t.context.Now - t.connection.getActivityTime()
+	}
+	return t.context.Now - t.connection.getSilenceStart()
 }
 
 // abortAtBlockingLimit reports the retryable failure, unless a retry would get no higher limit.
 func (t *transaction) abortAtBlockingLimit(failure *parakvv1.Error) {
-	t.context.Metrics.Count(metrics.BlockingLimitReached)
 	if limit := t.getBlockingLimit(); limit == t.context.Directory.Settings.MaxBlockingTime {
 		actual := max(t.blocking.elapsed, t.getIdleTime(), t.getSilenceTime())
 		failure.Reason = parakvv1.ErrorReason_ERROR_REASON_LIMIT_EXCEEDED
 		failure.Message += "; that is the cluster's max-blocking-time, so shorten the transaction or raise that setting"
 		failure.Limit = &parakvv1.ExceededLimit{Name: "max_blocking_time_milliseconds", Limit: uint64(limit.Milliseconds()), Actual: uint64(actual.Milliseconds())}
 	}
-	t.blocking.abortCount++
-	t.abort(failure)
+	t.abortAtLimit(failure)
 }
 
 // checkSilentWaiter aborts a transaction that waits for a lock on a connection that is marked as silent.

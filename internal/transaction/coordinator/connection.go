@@ -20,8 +20,28 @@ func (c *Connection) SetInputPaused(isPaused bool) { c.isInputPaused.Store(isPau
 
 func (c *Connection) getActivityTime() time.Duration { return time.Duration(c.activeAt.Load()) }
 
-// markSilent follows the abort of one of its transactions at the blocking limit. The mark lasts until its next input.
-func (c *Connection) markSilent(now time.Duration) { c.markedSilentAt.Store(int64(now)) }
+// getSilenceStart returns the time of the latest input, or that of a later mark.
+func (c *Connection) getSilenceStart() time.Duration {
+	return time.Duration(max(c.markedSilentAt.Load(), c.activeAt.Load()))
+}
+
+// markSilent follows the abort of one of its transactions at the blocking limit. All silence
+// since the latest input then counts. The mark lasts until the next input. c may be nil.
+func (c *Connection) markSilent() {
+	if c != nil {
+		c.markedSilentAt.Store(c.activeAt.Load() + 1)
+	}
+}
+
+// markSilentSince is markSilent for only the silence since start. It has no effect after later input, or beside an earlier mark.
+func (c *Connection) markSilentSince(start time.Duration) {
+	if c == nil {
+		return
+	}
+	if markedAt := c.markedSilentAt.Load(); markedAt <= c.activeAt.Load() {
+		c.markedSilentAt.CompareAndSwap(markedAt, int64(start))
+	}
+}
 
 // isMarkedSilent is false for a nil Connection.
 func (c *Connection) isMarkedSilent() bool {

@@ -31,6 +31,9 @@ func (c *Coordinator) HandlePush(envelope *wire.Envelope, push *wire.Push) {
 	}
 	switch {
 	case push.BlockedKey != nil:
+		if t != nil && push.IsLimitStatusRequested() {
+			t.addBlockedGroup(sender)
+		}
 		if t != nil {
 			t.handleBlockingReport(push.BlockedKey, push.GetIdleLimit())
 		}

@@ -73,5 +73,6 @@ func (l *Leaseholder) reportBlocker(holder *locktable.Owner, key []byte) {
 	p.reportedAt, p.reportedKey = l.Context.Now, bytes.Clone(key)
 	report := wire.Push{ID: p.Transaction.ID, BlockedKey: p.reportedKey}
 	report.SetIdleLimit(p.inheritedQueue.idleLimit)
+	report.RequestLimitStatus()
 	l.sendToCoordinator(p, report)
 }

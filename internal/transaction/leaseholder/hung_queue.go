@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
+	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // The workers of a client often hang for one cause, each after it has got its lock. Their blocking limits would run in
-// turn, at any number of coordinators. So each holder that blocks a key for its whole limit and does not commit divides
+// turn, at any number of coordinators. So each holder that blocks a key for its whole limit and is aborted there divides
 // the time for which the next one may be idle. That applies only to the transactions that were queued when the first
 // one ended, so it cannot outlast them. See journal/bugs/transactions/hung-transactions-block-a-key-in-turn.md.
 
@@ -27,6 +28,8 @@ type blockerState struct {
 	reportedKey                 []byte
 	// inheritedQueue is zero unless the participant was queued behind a hung holder.
 	inheritedQueue hungQueue
+	// limitStatus is the coordinator's response to those reports.
+	limitStatus wire.LimitStatus
 }
 
 // hungQueue describes a key whose latest holders have reached their limits.
@@ -51,9 +54,10 @@ func (l *Leaseholder) findHungQueue(p *participant, key []byte) hungQueue {
 }
 
 // recordAbortedBlocker precedes the release of the locks of a transaction that commits no write here.
+// Only its coordinator knows why it ended. Without that response, as from an earlier release, the duration of the reports decides.
 func (l *Leaseholder) recordAbortedBlocker(p *participant) {
 	now, inherited := l.Context.Now, p.inheritedQueue
-	if p.reportedAt == 0 || p.isStaged || now-p.reportedAt > pacing.MaxBlockingReportGap {
+	if p.reportedAt == 0 || p.isStaged || p.limitStatus == wire.LimitNotReached || now-p.reportedAt > pacing.MaxBlockingReportGap {
 		return
 	}
 	limit := cmp.Or(inherited.idleLimit, min(pacing.InitialBlockingLimit, l.Context.Directory.Settings.MaxBlockingTime))

@@ -47,6 +47,8 @@ func (l *Leaseholder) HandleProgress(message *wire.Progress) {
 	case message.HasWaivedStamps:
 		p.hasWaivedStamps = true
 		l.locks.WakeWaiters(&p.Owner)
+	case message.GetLimitStatus() != wire.LimitUnknown:
+		p.limitStatus = max(p.limitStatus, message.GetLimitStatus())
 	case message.Timestamp != 0:
 		p.raiseRequestedAt, p.raiseAwaitedSince = 0, 0
 		l.locks.RaiseCommitTimestamp(&p.Owner, message.Timestamp)

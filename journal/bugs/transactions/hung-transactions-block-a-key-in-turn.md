@@ -34,7 +34,7 @@ so by that rate a timeout of 10 s ends behind about 150. A retry that hangs agai
 **Tests.** `TestHungTransactionsOfALiveConnectionShareOneBlockingLimit` was an expected failure. `TestHungTransactionsAtSeveralCoordinatorsCostLittleEach` has 40 holders at three coordinators, and
 `TestHungHoldersShortenNoLimitOfARetryOrALaterOrActiveTransaction` has the three conditions.
 
-## What remains
+## Two regressions
 
-A model that wrote none of the code found a regression. The leaseholder takes any end without a commit after 720 ms of reports for an abort at the limit, also the rollback of a holder that had itself waited for a lock.
-Nine of ten waiters that paused for 400 ms then got `CONFLICT`. Only the coordinator knows why a transaction ended, so a fix must send that. None was tried. The change stays, because the bug before it made a key unwritable.
+The fix had two: [a rollback counted as an abort at the limit](rollback-counts-as-a-hung-holder.md), and
+[the short limit aborted other waiters of a live client](idle-limit-aborts-unrelated-waiters.md).

@@ -1,7 +1,6 @@
 package hazards
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
@@ -355,10 +353,56 @@ func TestRollbackAfterALockWaitShortensNoLimitOfItsWaiters(t *testing.T) {
 	wait.awaitSuccess()
 	queue[0].submitRollback().awaitSuccess()
 	s.runFor(blockingLimit / 2)
-	var violation error
-	if failure := queue[1].submitCommit(makeAdd(alice, 1)).awaitResponse().GetError(); failure != nil {
-		requireEqual(s, "names_idle_limit", strings.Contains(failure.Message, "idle_limit"), true)
-		violation = errors.New(failure.Message)
+	queue[1].submitCommit(makeAdd(alice, 1)).requireCommit()
+}
+
+func TestRollbackOfARetryBelowItsLimitShortensNoLimitOfItsWaiters(t *testing.T) {
+	s := startScript(t)
+	retry := s.beginLongTransaction(s.coordinator, alice)
+	makeGetStep(true, alice)(retry).awaitSuccess()
+	next := s.beginTransaction(s.rival, alice)
+	lock := makeGetStep(true, alice)(next)
+	s.runFor(time.Millisecond)
+	transfer := s.submitBatch(s.observer, makeTransfer(10)...)
+	s.runFor(blockingLimit * 5 / 4)
+	retry.submitRollback().awaitSuccess()
+	lock.awaitSuccess()
+	s.runFor(blockingLimit / 2)
+	next.submitCommit(makeAdd(alice, 1)).requireCommit()
+	transfer.requireCommit()
+}
+
+// The report of one group aborts the first holder, and the other group must learn the reason too.
+func TestHungHolderOfTwoGroupsShortensTheLimitsInBoth(t *testing.T) {
+	s := startScript(t)
+	makeGetStep(true, alice, bob)(s.beginTransaction(s.coordinator, alice)).awaitSuccess()
+	var puts []call
+	for _, key := range []string{alice, bob} {
+		makeGetStep(true, key)(s.beginTransaction(s.coordinator, key))
+		s.runFor(10 * time.Millisecond)
+		puts = append(puts, s.submitBatch(s.rival, makePut(key, "1")).call)
 	}
-	testcheck.ExpectFailure(t, "A rollback after a long lock wait aborts slow transactions in its queue", violation)
+	for _, put := range puts {
+		put.requireLatency(blockingLimit, blockingLimit*4/3+maxReleaseDelay)
+	}
+}
+
+// The client sends no heartbeats, and nothing else while both of its transactions wait for locks.
+func TestAbortAtTheIdleLimitSparesTheOtherWaitersOfALiveConnection(t *testing.T) {
+	s := startScript(t)
+	connection := s.coordinator.Connect()
+	makeGetStep(true, alice)(s.beginTransaction(s.rival, alice)).awaitSuccess()
+	other := s.beginLongTransaction(s.rival, bob)
+	makeGetStep(true, bob)(other).awaitSuccess()
+	slow, unrelated := s.beginOnConnection(connection, false), s.beginOnConnection(connection, false)
+	lock, unrelatedLock := makeGetStep(true, alice)(slow), makeGetStep(true, bob)(unrelated)
+	s.runFor(10 * time.Millisecond)
+	transfer := s.submitBatch(s.observer, makeAdd(alice, 1))
+	lock.awaitSuccess()
+	s.runFor(blockingLimit * 3 / 4)
+	slow.submitCommit().requireError(reasonConflict)
+	transfer.requireCommit()
+	other.submitCommit().requireCommit()
+	unrelatedLock.awaitSuccess()
+	unrelated.submitCommit(makeAdd(bob, 1)).requireCommit()
 }
