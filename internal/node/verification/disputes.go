@@ -77,7 +77,7 @@ func (p *pass) makeDisputeAddition(plan *repairPlan, index int) *disputeRequest 
 	if !p.verifier.recordsDisputes() {
 		return nil
 	}
-	added := labelDisputes(slices.Concat(plan.unresolvedDisputes, plan.repairDisputes[index]), p.voters.ids)
+	added := labelDisputes(slices.Concat(plan.unresolvedDisputes, plan.repairDisputes[index]), p.voters.members)
 	return &disputeRequest{update: dispute.Update{Added: added}, needsFlush: len(plan.unresolvedDisputes) > 0}
 }
 
@@ -91,7 +91,7 @@ func (p *pass) replaceDisputes(compared voterSet, end []byte, plan *repairPlan, 
 	}
 	update := dispute.Update{
 		Compared: []rowcodec.Bounds{page}, Decided: plan.listDecidedBounds(page, p.decidedRows), MemberDigest: computeMemberDigest(compared.ids),
-		Ceiling: plan.window.Ceiling, Added: labelDisputes(plan.unresolvedDisputes, compared.ids),
+		Ceiling: plan.window.Ceiling, Added: labelDisputes(plan.unresolvedDisputes, compared.members),
 	}
 	p.callVoters(func(index int) request {
 		return request{disputes: &disputeRequest{update: update, comparedIncarnation: compared.responses[index].incarnation, listedKeys: &page}}

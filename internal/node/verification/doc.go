@@ -25,7 +25,7 @@
 //     the rows that it lacks. One that the voter lacks is a difference only below both complete timestamps.
 //   - V8. It changes no row of the voter. Any other difference becomes the group's verdict.
 //
-// Two copies that differ from each other need the operator even if the third voter is lost. Only then does a pass leave out a voter.
+// Two copies that differ from each other need the operator even if the third voter is lost. Only then, and under V15, does a pass leave out a voter.
 //
 // # Disputes
 //
@@ -44,6 +44,7 @@
 //     lowers the number of their disputes.
 //   - V14. A row that a waiting copy has kept under V12 looks like any deletion during its absence. While the group has no
 //     dispute, it is unresolved without becoming one, so the other voters serve. That copy serves nothing, and still keeps all rows.
+//   - V15. While one voter is suspected, a first pass compares and repairs the other two. It sends no final verdict, so they stay uncompared.
 //
 // # Routes
 //

@@ -31,9 +31,10 @@ type passConfig struct {
 	observeGeneration func(kv.HandoverID) bool
 	// isCancelled, if set, makes the pass stall.
 	isCancelled func() bool
-	// silentNode, if set, is left out. The pass then compares the other voters only if none of
-	// them can serve, because no voter can be replaced meanwhile. It always ends with an obstacle.
-	silentNode kv.NodeID
+	// silentNode, if set, is left out. The pass then always ends with an obstacle. Unless it is a first pass, it
+	// compares the other voters only if none of them can serve, because no voter can be replaced meanwhile.
+	silentNode  kv.NodeID
+	isFirstPass bool
 	// onEnd is called when the pass has finished, or has stalled with pass.obstacle.
 	onEnd func(*pass)
 }
@@ -88,7 +89,10 @@ func (v *Verifier) listReplicas(group kv.GroupID) []kv.ReplicaID {
 
 func (p *pass) selectVoters(ids []kv.ReplicaID) voterSet {
 	voters := makeVoterSet(slices.DeleteFunc(slices.Clone(ids), func(id kv.ReplicaID) bool { return id.Node() == p.silentNode }))
-	voters.lacksLeaseholder = p.silentNode != 0
+	voters.lacksLeaseholder = p.silentNode != 0 && !p.isFirstPass
+	if p.isFirstPass {
+		voters.members = ids
+	}
 	return voters
 }
 
@@ -131,7 +135,7 @@ func (p *pass) startNextStep() {
 func (p *pass) awaitComparableState() {
 	hasBegun := !bytes.Equal(p.cursor, mvcc.StartOfRows)
 	switch obstacle := p.voters.describeObstacle(); {
-	case p.silentNode != 0 && !hasBegun && slices.ContainsFunc(p.voters.responses, func(r *response) bool { return !r.state.HasRowGaps }):
+	case p.voters.lacksLeaseholder && !hasBegun && slices.ContainsFunc(p.voters.responses, func(r *response) bool { return !r.state.HasRowGaps }):
 		p.endPass(describeSilentNode(p.silentNode))
 	case obstacle != "":
 		p.retryStep(obstacle)

@@ -65,7 +65,7 @@ func NewVerifier(loop *control.Loop, cache *control.DirectoryCache, leadsSystemG
 	return &Verifier{
 		loop: loop, cache: cache, leadsSystemGroup: leadsSystemGroup,
 		responder: responder{loop: loop, cache: cache, waitForCopy: waitForCopy}, background: background{maxPause: cmp.Or(maxPause, math.MaxInt64)},
-		firstPasses: firstPasses{stalledPasses: map[kv.GroupID]*pass{}},
+		firstPasses: firstPasses{stalledPasses: map[firstPassKey]*pass{}, isFinished: map[firstPassKey]bool{}},
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 type voterSet struct {
 	// ids are as replica.RowState.Voters. They start as the replicas that the directory lists.
 	ids []kv.ReplicaID
+	// members label the new disputes. With a voter beyond ids, only a later pass that has all of them ends those by agreement.
+	members []kv.ReplicaID
 	// responses has the latest response of each voter, or nil.
 	responses []*response
 	// lacksLeaseholder lets the window pass the locks, which nobody resolves, while the voters are at one index.
@@ -20,7 +22,7 @@ type voterSet struct {
 }
 
 func makeVoterSet(ids []kv.ReplicaID) voterSet {
-	return voterSet{ids: ids, responses: make([]*response, len(ids))}
+	return voterSet{ids: ids, members: ids, responses: make([]*response, len(ids))}
 }
 
 func (s *voterSet) listNodes() []kv.NodeID {

@@ -40,3 +40,15 @@ The exemption now follows each side that has row gaps. No real difference is los
 Reading showed a second path. If one voter has yet to collect the deletion of a kept row, a comparison repairs the waiting replica, and gave it a dispute meanwhile. Any dispute ends V14 for the other kept rows.
 That repair now adds none, since the replica serves nothing. `TestMissedDeletionIsADisputeOnlyOfAReplicaThatMayServe` fails without that. A node of v0.2.1 still takes both paths.
 The finder's script, with 20,000 deleted keys, now shows no refusal.
+
+## Why no rule is right for both histories
+
+Voter W has key K, and stops. In history A, a client deletes K, and the two others collect the deletion. In history B, an earlier release has lost K on those two, and they collect a deletion of another key that was written meanwhile.
+Once the history retention has passed and the log is truncated, no disk has a version, an outcome or an entry that tells A from B. The deletion horizon is one timestamp for a whole store.
+
+- **While W is down,** K looks like a key that was never written. The majority is right in B only if it refuses every absent key of an uncompared group, and every scan. So B has had wrong answers for at least the history retention before W returns, under any rule that serves with one node down.
+- **After its return,** a rule can delete K, which loses it in B, or restore it, which undoes a deletion in A. Or it waits for a decision, which A does not need.
+- **Until that decision,** it can serve K as absent, which continues the wrong answer in B, or refuse it, which in A fails every scan across a deleted key.
+
+Refusing was built, and is the bug above. Refusing only up to 16,384 keys would spare the live keys, but not those scans. A needs only a long stop during an upgrade, while B also needs a row that was lost twice.
+So the group serves, and refuses only once it has other evidence of a loss, which is any dispute.

@@ -38,7 +38,7 @@ At first [the majority refused them](kept-rows-are-refused-by-the-majority.md).
 
 The same passes shorten the time in which a leaseholder [misses a row](../../../docs/known-issues.md#a-row-that-an-earlier-release-lost-on-one-replica-is-missing-until-verification-reaches-it):
 it was up to 14 hours per 100 GB, and is now that of `parakv verify`. That bug remains. A store without the row equals one in which the key was never written,
-so only another replica can correct the answer.
+so only another replica can correct the answer. A stopped voter [no longer delays that](first-comparison-waits-for-a-stopped-voter.md), unless it has the only copy.
 
 | Option | Why it was not built |
 |---|---|

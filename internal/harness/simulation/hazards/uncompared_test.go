@@ -170,6 +170,49 @@ func TestFirstStartAfterAnUpgradeRepairsARowAtOnce(t *testing.T) {
 	s.readFromEachReplica(func() { s.requireSuccess(s.checkSavings()) })
 }
 
+// startScriptWithAbsentVoter returns a voter that is down, and one that has restarted uncompared and without bobSavings.
+func startScriptWithAbsentVoter(t *testing.T, collectsDeletion bool) (s *script, absent, incomplete *simulation.Host) {
+	s = startScriptWithCollection(t)
+	s.setRepairDelay(s.rival, time.Hour)
+	if collectsDeletion {
+		s.commitBatch(makePut("bob/temporary", "1"))
+		s.collectDeletion("bob/temporary")
+	}
+	s.commitStatements()
+	s.runFor(2 * shortRetention) // After a checkpoint, no replay restores the row.
+	incomplete, _, absent = s.getInitialMembers(bob)
+	killHosts(absent)
+	incomplete.ClearRows(savingsSpan)
+	removeUncomparedMarks(incomplete)
+	killHosts(incomplete)
+	s.restartHosts(incomplete)
+	s.runFor(stepTimeout)
+	return s, absent, incomplete
+}
+
+func TestFirstComparisonRepairsARowWhileAVoterIsDown(t *testing.T) {
+	s, absent, incomplete := startScriptWithAbsentVoter(t, false)
+	requireEqual(s, "repaired_row_count", s.countEvents("row_repaired"), 1)
+	s.requireSuccess(s.checkSavings())
+	requireEqual(s, "verified_at", s.inspectReplica(bob, incomplete).VerifiedAt, 0)
+	s.restartHosts(absent)
+	s.waitUntil("the first pass", func() bool { return s.inspectReplica(bob, incomplete).VerifiedAt != 0 })
+	s.readFromEachReplica(func() { s.requireSuccess(s.checkSavings()) })
+}
+
+// The dispute names all three voters, so it ends without a decision once they agree.
+func TestFirstComparisonRefusesAnUnresolvedRowWhileAVoterIsDown(t *testing.T) {
+	s, absent, _ := startScriptWithAbsentVoter(t, true)
+	s.submitGet(bobSavings).requireDispute(bobSavings)
+	s.restartHosts(absent)
+	s.runFor(stepTimeout)
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 1)
+	s.commitBatch(makePut(bobSavings, "7"))
+	s.runFor(3 * shortRetention)
+	s.requireVerification(simulation.AllKeys, verification.KeepNeither, 0, 0)
+	s.submitGet(bobSavings).requireRows(bobSavings + "=7")
+}
+
 func TestKeyListsApplyAfterTheFirstPassOfAnUpgradedNode(t *testing.T) {
 	s := startScriptWithCollection(t)
 	lagging := s.listMembersOfBob()[2]
