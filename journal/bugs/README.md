@@ -149,6 +149,8 @@ The [design decisions](../README.md) have their own index.
 - [A restart during a pending move deleted the last copy of a row](replication/pending-move-deletes-the-last-copy.md)
 - [After an upgrade, a lost node was rebuilt only after the repair delay](replication/lost-voter-waits-for-the-repair-delay.md)
 - [A blocked move kept a group from replacing a lost voter](replication/blocked-move-delays-a-repair.md)
+- [The evacuation of an exhausted disk deleted the last copy of a row](replication/evacuation-deletes-the-last-copy.md)
+- [A lost row stayed missing for as long as a voter was down](replication/first-comparison-waits-for-a-stopped-voter.md)
 - [A node that was upgraded during a long stop made the majority refuse intact keys](replication/kept-rows-are-refused-by-the-majority.md)
 - [`upgrade finalize` never ended while an unresolved row blocked a move](replication/blocked-move-prolongs-the-finalization.md)
 - [The progress of a copy's comparison survived a rollback](replication/comparison-survives-a-rollback.md)

@@ -190,7 +190,11 @@ func (r *Replica) isKnownIncomplete(id kv.ReplicaID) bool {
 // mayHaveOnlyCopy reports whether the leader must keep voter. A lost voter is
 // still replaced, because no comparison can finish without three working ones.
 func (r *Replica) mayHaveOnlyCopy(voter kv.ReplicaID) bool {
-	return r.mayDiffer() && !r.isLostVoter(voter) && !r.isKnownLogOnly(voter) && r.getStoragePressure(voter) < wire.PressureDiskExhausted
+	if !r.mayDiffer() || r.isLostVoter(voter) || r.isKnownLogOnly(voter) {
+		return false
+	}
+	// An exhausted disk can prevent a comparison or a repair for good, so only a known difference keeps its replica.
+	return r.getStoragePressure(voter) < wire.PressureDiskExhausted || r.verification.HasDifference && !r.isKnownIncomplete(voter)
 }
 
 // isLostVoter reports whether voter's data is gone, the operator has given it up, or this leader has not heard it for the repair delay.

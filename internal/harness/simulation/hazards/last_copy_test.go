@@ -151,3 +151,29 @@ func TestBlockedMoveDelaysNoReplacementOfALostVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestEvacuationOfAnExhaustedDiskKeepsTheLastCopyOfARow(t *testing.T) {
+	s, complete := startScriptWithOnlyCopy(t)
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, complete)
+	s.listReplica(s.observer)
+	s.runFor(stepTimeout)
+	requireEqual(s, "is_voter", containsHost(s.awaitLeaseholder(bob).Voters, complete.GetID()), true)
+	s.requireVerification(savingsSpan, verification.KeepRows, 2, 0)
+	s.awaitReplacement(bob, complete.GetID())
+	s.requireSuccess(s.checkSavings())
+}
+
+// Its disk takes no repair, so only its replacement ends the difference.
+func TestExhaustedVoterThatLacksARowIsReplaced(t *testing.T) {
+	s := startScript(t).openSavings()
+	s.waitUntilConverged()
+	_, _, incomplete := s.getInitialMembers(bob)
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, incomplete)
+	incomplete.ClearRows(savingsSpan)
+	_, err := s.observer.RunVerification(savingsSpan, verification.KeepNeither)
+	s.requireSuccess(err)
+	requireEqual(s, "has_differed", s.countEvents("digest_differed") > 0, true)
+	s.requireEventCount("row_repaired", 0)
+	s.awaitReplacement(bob, incomplete.GetID())
+	s.requireSuccess(s.checkSavings())
+}
