@@ -93,7 +93,10 @@ func TestUnrecordedAbandonmentEndsOnlyTheEarlierSnapshots(t *testing.T) {
 	requireEqual(g.script, "reason", early.Failure.GetReason(), reasonUnavailable)
 
 	reports.releaseMessages()
-	g.waitUntil("the directory has the abandonment", func() bool { return len(g.observer.GetNode().GetDirectory().Abandonments) > 0 })
+	// The record aborts the open transactions of each node that gets it, and g.rival coordinates the next commit.
+	for _, host := range []*simulation.Host{g.observer, g.rival} {
+		g.waitUntil("the directory has the abandonment", func() bool { return len(host.GetNode().GetDirectory().Abandonments) > 0 })
+	}
 	g.submitGetAt(snapshot, alice).requireRows("alice=101")
 	g.openFeed(snapshot).requireTransactions(g.commitBatch(makeAdd(alice, 1)), "alice=102")
 }
