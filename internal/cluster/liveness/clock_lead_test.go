@@ -2,10 +2,11 @@ package liveness
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 )
 
 func TestQuickRestartsDoNotAdvanceClusterTime(t *testing.T) {
@@ -60,18 +61,104 @@ func TestRestartDoesNotWaitForAWallClockThatWasSetFarBack(t *testing.T) {
 	requireAtLeast(t, "limit", maxRestartDelay, first.HoldClockForRestart())
 }
 
-// v0.2.0 waits for at most maxRestartDelay at its start, and discounts at most maxWallLead more from the ages of rows.
-func TestCeilingAfterSlowSyncsIsWithinTheBoundsOfEarlierReleases(t *testing.T) {
+// startClusterWithSlowSyncs returns once each node has stored a ceiling for syncs of 4 s.
+func startClusterWithSlowSyncs(t *testing.T, firstWallClockOffset time.Duration) *testCluster {
 	c, first, _, _ := startTestCluster(t)
-	for range 100 {
-		first.ObserveSync(first.config.ReadMonotonic(), 4*time.Second, 0)
+	first.wallClockOffset = firstWallClockOffset
+	for _, n := range c.nodes {
+		for range 100 {
+			n.ObserveSync(c.now, 4*time.Second, 0)
+		}
 	}
 	c.runFor(time.Second)
-	var violation error
-	if lead := first.GetDurableCeiling().Sub(first.config.Clock.Peek()); lead > maxRestartDelay+maxWallLead {
-		violation = fmt.Errorf("the ceiling has lead=%v", lead)
+	for _, n := range c.nodes {
+		requireAtLeast(t, "ceiling_lead", n.GetDurableCeiling().Sub(n.config.Clock.Peek()), 7*time.Second)
 	}
-	testcheck.ExpectFailure(t, "A rollback of all nodes directly after slow syncs expires rows early", violation)
+	return c
+}
+
+// restartAllNodes returns one second after the last node's delay has ended.
+func (c *testCluster) restartAllNodes(holdClock func(*testNode) time.Duration) {
+	c.messages = nil
+	resumeTimes := map[*testNode]time.Duration{}
+	for _, n := range c.nodes {
+		c.restartNode(n)
+		resumeTimes[n] = c.now + holdClock(n)
+	}
+	c.runUntil(time.Minute, func() bool {
+		for _, n := range c.nodes {
+			n.isPaused = c.now < resumeTimes[n]
+		}
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.isPaused })
+	})
+	c.runFor(time.Second)
+}
+
+// requireNoAddedAge compares the age of a timestamp from before disturb with the elapsed time. It counts
+// only GetClockStep, which every release subtracts from the ages of rows, history and outcomes.
+func (c *testCluster) requireNoAddedAge(disturb func()) {
+	c.t.Helper()
+	writtenAt, timestamp := c.now, c.nodes[1].config.Clock.Now()
+	disturb()
+	for _, n := range c.nodes {
+		age := n.GetClockStep().DiscountTime(n.config.Clock.Peek(), time.Minute).Sub(timestamp)
+		requireAtLeast(c.t, "elapsed_time", c.now-writtenAt, age)
+	}
+}
+
+// No release before v0.2.1 waits for such a ceiling.
+func TestRestartWithoutADelayAfterSlowSyncsAddsNoAge(t *testing.T) {
+	c := startClusterWithSlowSyncs(t, 0)
+	c.requireNoAddedAge(func() { c.restartAllNodes(func(*testNode) time.Duration { return 0 }) })
+}
+
+func TestRestartAfterSlowSyncsBesideAWrongWallClockAddsNoAge(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, -6 * time.Second, 2500 * time.Millisecond, time.Hour} {
+		for name, offsets := range map[string][2]time.Duration{"lasting": {offset, offset}, "corrected": {offset, 0}, "new": {0, offset}} {
+			t.Run(fmt.Sprint(name, "/", offset), func(t *testing.T) {
+				c := startClusterWithSlowSyncs(t, offsets[0])
+				c.nodes[0].wallClockOffset = offsets[1]
+				c.requireNoAddedAge(func() { c.restartAllNodes((*testNode).HoldClockForRestart) })
+			})
+		}
+	}
+}
+
+func TestRestartAfterSlowSyncsWithAWrongWallClockDoesNotAdvanceClusterTime(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, 2500 * time.Millisecond, time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			c := startClusterWithSlowSyncs(t, offset)
+			stoppedAt, timestamp := c.now, c.nodes[1].config.Clock.Now()
+			c.restartAllNodes((*testNode).HoldClockForRestart)
+			requireAtLeast(t, "limit", c.now-stoppedAt+maxRestartDelay, c.nodes[1].config.Clock.Peek().Sub(timestamp))
+		})
+	}
+}
+
+func TestCeilingAddsItsLeadToAnEarlierStep(t *testing.T) {
+	c := startClusterWithSlowSyncs(t, 0)
+	c.requireNoAddedAge(func() {
+		for _, n := range c.nodes {
+			n.wallClockOffset = time.Hour
+		}
+		c.runFor(time.Second)
+		c.restartAllNodes(func(*testNode) time.Duration { return 0 })
+	})
+}
+
+func TestRestartOnFastDisksRecordsNoStep(t *testing.T) {
+	c, first, _, _ := startTestCluster(t)
+	c.restartAllNodes((*testNode).HoldClockForRestart)
+	requireEqual(t, "step", first.GetClockStep(), hlc.Step{})
+}
+
+func TestRestartDelayForTheCeilingOfAnEarlierRelease(t *testing.T) {
+	ceiling := hlc.MakeTimestamp(1<<50, hlc.MaxNodeID)
+	for wallLead, expected := range map[time.Duration]time.Duration{
+		heartbeatInterval: heartbeatInterval, 2 * time.Second: maxRestartDelay, 8 * time.Second: 8 * time.Second, time.Hour: maxRestartDelay,
+	} {
+		requireEqual(t, "delay", limitRestartDelay(wallLead, ceiling), expected)
+	}
 }
 
 // Each crash adds to the lead, because a restarted node does not know the earlier steps.
@@ -91,9 +178,5 @@ func TestRestartIsPromptWhileClusterTimeLeadsBySeconds(t *testing.T) {
 		n.wallClockOffset = -4 * time.Second
 	}
 	c.restartNode(first)
-	var violation error
-	if delay := first.HoldClockForRestart(); delay > maxRestartDelay {
-		violation = fmt.Errorf("the restart has delay=%v", delay)
-	}
-	testcheck.ExpectFailure(t, "Restarts take seconds after many crashes", violation)
+	requireAtLeast(t, "limit", maxRestartDelay, first.HoldClockForRestart())
 }

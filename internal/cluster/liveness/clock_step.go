@@ -57,11 +57,7 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 		previous, skipped = d.initialCeiling, min(clusterTime.Sub(d.initialCeiling), d.initialWallClockLead)
 	}
 	if isSynchronized && skipped >= minClockStep {
-		duration := skipped
-		if previous.Sub(d.step.End) < d.maxRetention {
-			duration += d.step.Duration
-		}
-		d.step = hlc.Step{End: clusterTime, Duration: duration}
+		d.step = d.extendStep(previous, hlc.Step{End: clusterTime, Duration: skipped})
 	}
 	if isSynchronized {
 		if skipped-d.readingTime >= minHistoryStep {
@@ -74,6 +70,14 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	}
 	d.step = d.step.Merge(reported, d.maxRetention)
 	return d.step
+}
+
+// extendStep returns next with the earlier steps that still had an effect at the reading previous. The caller holds the mutex.
+func (d *stepDetector) extendStep(previous hlc.Timestamp, next hlc.Step) hlc.Step {
+	if previous.Sub(d.step.End) < d.maxRetention {
+		next.Duration += d.step.Duration
+	}
+	return next
 }
 
 func (t *Tracker) getWallClockLead() time.Duration {

@@ -11,7 +11,7 @@ import (
 
 // State is what a Tracker keeps across restarts.
 type State struct {
-	// Ceiling is above every ceiling that the node granted or used.
+	// Ceiling is above every ceiling that the node granted or used. Its low bits are from makeStoredCeiling.
 	Ceiling hlc.Timestamp
 	Peers   []PeerRun
 	// Contacts may vouch for the node after a restart, except for the groups of Separations.
@@ -82,7 +82,7 @@ func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
 	if needed.Add(heartbeatInterval) <= t.requestedCeiling {
 		return
 	}
-	t.requestedCeiling = needed.Add(ceilingStep)
+	t.requestedCeiling = makeStoredCeiling(needed.Add(ceilingStep), t.config.Clock.Peek())
 	if t.syncPendingSince == 0 {
 		t.syncPendingSince = now
 	}
@@ -91,7 +91,7 @@ func (t *Tracker) raiseCeiling(needed hlc.Timestamp, now time.Duration) {
 
 // GetState returns the state to persist.
 func (t *Tracker) GetState() *State {
-	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID, ClockStep: t.GetClockStep(), WallClockLead: t.getWallClockLead()}
+	state := &State{Ceiling: t.requestedCeiling, AcceptedDiscontinuityID: t.acceptedDiscontinuityID, ClockStep: t.getStepAtRestart(), WallClockLead: t.getWallClockLead()}
 	state.FencedDiscontinuityID = t.run.DiscontinuityID
 	for p := range t.iteratePeers() {
 		if run := p.getRun(); run.ID != 0 {

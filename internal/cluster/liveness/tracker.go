@@ -25,7 +25,7 @@ const (
 	ceilingLead = 450 * time.Millisecond
 	// ceilingStep is the extra lead of the durable ceiling, which saves syncs.
 	ceilingStep = 300 * time.Millisecond
-	// maxRestartDelay is the lead of the durable ceiling over cluster time, which may itself lead wall time by any amount.
+	// maxRestartDelay is the lead of the durable ceiling on fast disks over cluster time, which may itself lead wall time by any amount.
 	maxRestartDelay = ceilingLead + ceilingStep
 	// suspicionTimeout is how long a heartbeat may lack a response.
 	suspicionTimeout = 250 * time.Millisecond
@@ -163,11 +163,8 @@ func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
 // has reached that. The node must send nothing meanwhile, or each quick restart would step cluster time by the difference.
 func (t *Tracker) HoldClockForRestart() (delay time.Duration) {
 	clock := t.config.Clock.Peek()
-	lead := getUnixTime(clock) - time.Duration(t.config.ReadWallClock().UnixNano())
-	// Failovers explain a lead up to maxWallLead. Slow syncs add to the ceiling, and only a wall clock that was set back adds more.
-	if excess := lead - maxRestartDelay - maxWallLead; excess <= 0 || excess > 2*maxToleratedSync {
-		lead = min(lead, maxRestartDelay)
-	}
+	wallTime := time.Duration(t.config.ReadWallClock().UnixNano()) - t.stepDetector.initialWallClockLead
+	lead := limitRestartDelay(getUnixTime(clock)-wallTime, t.stepDetector.initialCeiling)
 	if lead <= 0 {
 		return 0
 	}
