@@ -189,8 +189,15 @@ func (r *Replica) tickElection() bool {
 	}
 	if extension := r.voteExtension; r.term > r.extendedTerm {
 		r.voteExtension, r.extendedTerm = min(max(2*extension, 2*voteTimeout), maxVoteExtension), r.term
+		r.campaignTimer = campaignTimer{campaignAt: now}
 		if extension > 0 {
 			r.scheduleCampaign(extension, 0)
+		}
+		// After a split vote, the timers of both candidates expire together. The round trip may have risen since their first campaigns.
+		if r.role == raft.StateCandidate {
+			r.campaignAt += r.getRankDelay()
+		}
+		if r.campaignAt > now {
 			return true
 		}
 	}
