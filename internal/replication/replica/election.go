@@ -62,6 +62,10 @@ type election struct {
 	// doubles with each election that has not finished, because a sync may outlast voteTimeout.
 	voteExtension time.Duration
 	extendedTerm  uint64
+	// isYielding drops the granted responses to this replica's pre-votes until its next campaign. It is
+	// set only once for the election of yieldedTerm, because the other replica may be unable to win.
+	isYielding  bool
+	yieldedTerm uint64
 	// deferredPreVote arrived shortly before this replica's promise ended.
 	deferredPreVote                  *wire.Raft
 	nextRemovalAt, nextLeaderQueryAt time.Duration
@@ -86,7 +90,7 @@ func (r *Replica) supportLeader(leader kv.ReplicaID, term uint64) {
 		return
 	}
 	r.campaignTimer, r.preVoteInterval, r.deferredPreVote = campaignTimer{}, 0, nil
-	r.voteExtension, r.extendedTerm = 0, term
+	r.voteExtension, r.extendedTerm, r.yieldedTerm = 0, term, 0
 }
 
 // admitVoteRequest enforces the promises. Raft's own vote suppression counts
@@ -126,6 +130,19 @@ func (r *Replica) observeOwnVote(granted bool) {
 		r.campaignTimer = campaignTimer{campaignAt: r.context.Now}
 	}
 	r.activate()
+}
+
+// yieldToPreferredReplica follows a pre-vote for other. If this replica still awaits the responses to its own, both
+// would win theirs and split the vote. That happens while the rank delay is below the delay of their link.
+func (r *Replica) yieldToPreferredReplica(other kv.ReplicaID) {
+	if r.role != raft.StatePreCandidate || r.yieldedTerm > r.term || other == r.support.leader {
+		return
+	}
+	candidates := r.context.Directory.ListLeaseCandidates(r.group)
+	otherIndex := slices.Index(candidates, other)
+	if otherIndex >= 0 && !slices.Contains(candidates[:otherIndex], r.id) {
+		r.isYielding, r.yieldedTerm = true, r.term+1
+	}
 }
 
 // extendToRoundTrip returns timeout, unless even the nearest voter may need longer to respond.
@@ -189,15 +206,8 @@ func (r *Replica) tickElection() bool {
 	}
 	if extension := r.voteExtension; r.term > r.extendedTerm {
 		r.voteExtension, r.extendedTerm = min(max(2*extension, 2*voteTimeout), maxVoteExtension), r.term
-		r.campaignTimer = campaignTimer{campaignAt: now}
 		if extension > 0 {
 			r.scheduleCampaign(extension, 0)
-		}
-		// After a split vote, the timers of both candidates expire together. The round trip may have risen since their first campaigns.
-		if r.role == raft.StateCandidate {
-			r.campaignAt += r.getRankDelay()
-		}
-		if r.campaignAt > now {
 			return true
 		}
 	}
@@ -206,6 +216,7 @@ func (r *Replica) tickElection() bool {
 		r.preVoteInterval = minPreVoteInterval
 	}
 	r.scheduleCampaign(r.preVoteInterval, 0)
+	r.isYielding = false
 	r.context.Metrics.Count(metrics.ElectionStarted)
 	_ = r.replayAndGetRaft().Campaign() // It never fails for a local message.
 	r.observeRole()

@@ -102,7 +102,8 @@ func (r *Replica) releaseConfirmedReads() {
 // slow link, the lease lapses several times during each query.
 func (r *Replica) mayRenewalBeInTransit() bool {
 	return r.leadership.transferDeadline == 0 && r.hasQuorum(func(f *follower) bool {
-		return r.isSupportedBy(f, r.context.Now-r.context.Liveness.GetLeastRoundTrip(f.id.Node()), 0)
+		roundTrip := min(r.context.Liveness.GetRecentRoundTrip(f.id.Node()), maxRoundTripTimeout)
+		return r.isSupportedBy(f, r.context.Now-roundTrip, 0)
 	})
 }
 

@@ -200,6 +200,11 @@ func (r *Replica) redirectRequest(envelope *wire.Envelope) {
 	if r.queueRequest(envelope) {
 		return
 	}
+	if envelope.Body.GetKind() == wire.KindLocate && r.isAwaitingRenewal() {
+		// The probe interval is a multiple of the heartbeat interval, so each probe may arrive during a lapse.
+		r.context.RespondToAll(envelope, &wire.Redirect{Leader: r.context.NodeID})
+		return
+	}
 	r.recordProbe(envelope)
 	leader := r.getLiveLeader()
 	if leader != 0 && envelope.Origin == envelope.From {
@@ -238,6 +243,9 @@ func (r *Replica) handleRaft(message *wire.Raft) {
 		r.adoptCommittedEntry(message)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		r.adoptCommittedEntry(message)
+		if messageType == raftpb.MsgPreVoteResp && !message.Reject && r.isYielding {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !r.context.Liveness.IsReady() || r.confirmation != nil {
 			return
@@ -476,6 +484,9 @@ func (r *Replica) sendOutgoing() {
 		}
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.observeOwnVote(!message.Reject)
+		if message.GetType() == raftpb.MsgPreVoteResp && !message.Reject {
+			r.yieldToPreferredReplica(to)
+		}
 	default:
 		message.MatchedIndex, message.WithheldIndex = r.getMatchedIndexFor(to), r.getWithheldIndexFor(to)
 	}

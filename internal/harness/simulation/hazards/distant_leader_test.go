@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -170,9 +169,9 @@ func TestFailoverOnSlowLinksTakesOneElection(t *testing.T) {
 // GetLeastRoundTrip still has the samples from before the delay when the leader fails.
 const maxSlowLinkFailoverTime = 2500 * time.Millisecond
 
-// measureFailoverOverSlowLink kills a leader killDelay after the link between its followers has got delay.
-func measureFailoverOverSlowLink(t *testing.T, delay, killDelay time.Duration) time.Duration {
-	s := startSlowScript(t)
+// startFailoverOverSlowLink kills a leader killDelay after the link between its followers has got delay.
+func startFailoverOverSlowLink(t *testing.T, delay, killDelay time.Duration) (s *slowScript, first, second *simulation.Host) {
+	s = startSlowScript(t)
 	leader, first, second := s.getInitialMembers(bob)
 	s.runFor(5 * time.Second)
 	s.delayFrames(delay, func(from, to *simulation.Host) bool {
@@ -180,6 +179,11 @@ func measureFailoverOverSlowLink(t *testing.T, delay, killDelay time.Duration) t
 	})
 	s.runFor(killDelay)
 	leader.Crash(simulation.CrashProcess)
+	return s, first, second
+}
+
+func measureFailoverOverSlowLink(t *testing.T, delay, killDelay time.Duration) time.Duration {
+	s, first, _ := startFailoverOverSlowLink(t, delay, killDelay)
 	get := s.submitGets(first, 1, 1, bob)[0]
 	s.runFor(20 * time.Second)
 	requireEqual(s.script, "has_response", get.Response != nil, true)
@@ -202,9 +206,50 @@ func TestFailoverOverANewlySlowLinkIsPrompt(t *testing.T) {
 }
 
 func TestFailoverAtTheOnsetOfASlowLinkIsPrompt(t *testing.T) {
-	var violation error
-	if latency := measureFailoverOverSlowLink(t, 150*time.Millisecond, 50*time.Millisecond); latency >= maxSlowLinkFailoverTime {
-		violation = fmt.Errorf("latency=%v", latency)
+	for _, delay := range []time.Duration{100 * time.Millisecond, 150 * time.Millisecond} {
+		for _, killDelay := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
+			t.Run("delay="+delay.String()+",kill_delay="+killDelay.String(), func(t *testing.T) {
+				if latency := measureFailoverOverSlowLink(t, delay, killDelay); latency >= maxSlowLinkFailoverTime {
+					t.Fatalf("latency=%v, expected below %v", latency, maxSlowLinkFailoverTime)
+				}
+			})
+		}
 	}
-	testcheck.ExpectFailure(t, "A failover takes seconds if a link becomes slow at the same moment", violation)
+}
+
+func TestReplicaThatHasYieldedWinsIfThePreferredOneCannot(t *testing.T) {
+	s, preferred, other := startFailoverOverSlowLink(t, 50*time.Millisecond, 0)
+	deliverFrame := s.cluster.Network.Interceptor
+	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		frame.ExtractEnvelopes(func(envelope *wire.Envelope) bool {
+			message, isRaft := envelope.Body.(*wire.Raft)
+			return isRaft && message.GetType() == raftpb.MsgPreVoteResp && frame.To == preferred.GetID()
+		})
+		return deliverFrame(frame)
+	}
+	killedAt := s.cluster.Now()
+	requireEqual(s.script, "leaseholder", s.awaitLeaseholder(bob).Host.GetID(), other.GetID())
+	requireBelow(s.script, "failover_time", s.cluster.Now()-killedAt, maxSlowLinkFailoverTime)
+}
+
+// With a round trip of 350 ms, the new lease lapses during each heartbeat interval.
+func TestLapsingLeaseServesAfterAFailoverOverANewlySlowLink(t *testing.T) {
+	for _, killDelay := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(killDelay.String(), func(t *testing.T) {
+			s, first, _ := startFailoverOverSlowLink(t, 175*time.Millisecond, killDelay)
+			killedAt := s.cluster.Now()
+			var gets []*simulation.Call
+			for range 60 {
+				gets = append(gets, s.submitGets(first, 1, 1, bob)...)
+				s.runFor(100 * time.Millisecond)
+			}
+			s.runFor(20 * time.Second)
+			for _, get := range gets {
+				if get.Submitted-killedAt >= maxSlowLinkFailoverTime {
+					requireEqual(s.script, "has_rows", get.Response.GetGet() != nil, true)
+					requireBelow(s.script, "latency", get.Completed-get.Submitted, time.Second)
+				}
+			}
+		})
+	}
 }
