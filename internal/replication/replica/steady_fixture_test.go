@@ -167,6 +167,7 @@ func (p *replicaPair) deliverMessage(message *wire.Raft) {
 	getOutputCounts := func() [4]uint64 {
 		return [...]uint64{uint64(len(p.sent)), uint64(p.unsyncedCount), p.commitIndex, p.backlog.lastIndex}
 	}
+	p.isYielding = false // The replica would treat the message as lost, but the reference gets it.
 	hadReady, counts := p.hasReady(), getOutputCounts()
 	p.handleMessage(message)
 	if hadReady && counts != getOutputCounts() {

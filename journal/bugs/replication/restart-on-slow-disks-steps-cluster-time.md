@@ -12,15 +12,10 @@
 
 **Test.** `TestRestartAfterSlowSyncsDoesNotAdvanceClusterTime` failed without it. Both scripts of the finder pass.
 
-**Cost.** A node whose wall clock is 2 to 12 s behind cluster time also waits that long at each start. With a wall clock that is further behind, slow syncs can still step cluster time.
+That rule guessed the ceiling's lead from the wall clock, and left three bugs. Each has its own entry:
 
-## A rollback
+- [A rollback after slow syncs expired rows early](rollback-after-slow-syncs-expires-rows-early.md)
+- [Slow syncs beside one wrong wall clock stepped cluster time](slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md)
+- [Restarts took seconds after many crashes](restarts-take-seconds-after-many-crashes.md)
 
-A model that wrote none of the code stopped all nodes 2 s after such syncs, and started v0.2.0, which does not wait: 19 of 30 rows expired up to 3 s early. That is open, and no fix was tried.
-A clean stop could wait for its ceiling, but a crash cannot. Limiting the lead to 2 s would make majorities with slower disks ambiguous again, which takes no rollback.
-
-## Repeated crashes
-
-The fix assumes that failovers put cluster time at most 2 s ahead. A model that wrote none of the code showed that they do not: a restarted node forgets the earlier steps, so each crash adds 0.3 s.
-From about the ninth, a start takes 3 to 5 s instead of 1. That is open. The fix stays, because the bug before it deleted rows early. Storing the steps' sum, or the ceiling's own lead, would end it.
-The same assumption [expired rows early](rows-expire-early-after-repeated-crashes.md).
+The same assumption about failovers [expired rows early](rows-expire-early-after-repeated-crashes.md).
