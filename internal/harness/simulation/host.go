@@ -29,6 +29,8 @@ type Host struct {
 	FixedSyncDelay time.Duration
 	// BusyThreadPreemption is what the node measures if it tests whether a busy thread gets CPU time.
 	BusyThreadPreemption time.Duration
+	// BusyWaitTime is the CPU time that such tests would have used.
+	BusyWaitTime time.Duration
 	// BackgroundDelay is added to each background task, such as an import or a flush.
 	BackgroundDelay time.Duration
 	// BackgroundResultDelay is the time from the work of such a task until its loop learns of the result.

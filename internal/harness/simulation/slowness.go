@@ -7,4 +7,7 @@ import "time"
 func (h *Host) StallShard(index int, duration time.Duration) { h.process.stallLoop(index, duration) }
 
 // BusyWait implements node.BusyWaiter. Like all work, it takes no virtual time.
-func (p *process) BusyWait(time.Duration) time.Duration { return p.host.BusyThreadPreemption }
+func (p *process) BusyWait(duration time.Duration) time.Duration {
+	p.host.BusyWaitTime += duration
+	return p.host.BusyThreadPreemption
+}

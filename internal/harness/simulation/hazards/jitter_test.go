@@ -106,6 +106,22 @@ func TestStarvedNodeThatIsPromptWhileIdleRegainsNoLease(t *testing.T) {
 	s.waitUntil("the lease returns", func() bool { return s.awaitLeaseholder(bob).Host == starved })
 }
 
+// On one core, continuous probes would delay the node's other threads, and so sustain its jitter.
+func TestNodeProbesItsCPUOnlyJustBeforeItsJitterEnds(t *testing.T) {
+	s := startSlowScript(t)
+	leader, _, _ := s.getInitialMembers(bob)
+	s.pauseRandomly(leader, 10*time.Millisecond, isAlwaysActive)
+	s.runFor(15 * time.Second)
+	s.requireEvent("jitter_detected")
+	requireEqual(s.script, "busy_wait_time", leader.BusyWaitTime, 0)
+
+	s.healFaults()
+	s.runFor(2 * stepTimeout)
+	s.waitUntil("the lease returns", func() bool { return s.awaitLeaseholder(bob).Host == leader })
+	requireBelow(s.script, "zero", 0, leader.BusyWaitTime)
+	requireBelow(s.script, "busy_wait_time", leader.BusyWaitTime, 150*time.Millisecond)
+}
+
 func TestJitterThatFollowsTheLeaseStopsMovingIt(t *testing.T) {
 	s := startSlowScript(t)
 	first, second, third := s.getInitialMembers(bob)
