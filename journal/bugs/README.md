@@ -257,6 +257,10 @@ The [design decisions](../README.md) have their own index.
 - [A failover took seconds over a link that had just become slow](replication/failover-over-a-newly-slow-link.md)
 - [Slow syncs of random length fail a few calls](transactions/random-slow-syncs-fail-calls.md)
 - [A restart on slow disks stepped cluster time, and rows expired early](replication/restart-on-slow-disks-steps-cluster-time.md)
+- [A rollback of all nodes after slow syncs expired rows early](replication/rollback-after-slow-syncs-expires-rows-early.md)
+- [Slow syncs beside one wrong wall clock stepped cluster time](replication/slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md)
+- [Restarts took seconds after many crashes](replication/restarts-take-seconds-after-many-crashes.md)
+- [A failover at the onset of a slow link took seconds](replication/failover-at-the-onset-of-a-slow-link.md)
 - [Rows expired early if their rule was set after repeated crashes](replication/rows-expire-early-after-repeated-crashes.md)
 - [Slow disks refused commits whose timeout would have sufficed](transactions/slow-disks-refuse-commits.md)
 - [Brief jitter of a peer hid any later jitter or packet loss](replication/peer-jitter-counts-as-load.md)

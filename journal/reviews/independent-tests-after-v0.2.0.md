@@ -52,8 +52,9 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 - With syncs of 250 ms on two of three nodes, a contended load failed 36 to 74% of its transfers, also in v0.2.0.
 - A hung disk of a leader beside a follower with syncs of 2 s stalled reads for 16 to 17 s, against 14 s in v0.2.0.
 - Scans of 20 live rows among 5,000 deleted ones took 9 s at 400/s. Batches of 200 adds collapsed on busy cores.
-- Slow syncs beside one wrong wall clock may still step cluster time. The short idle limit may abort the unrelated waiters of a live client.
-- 9f2d963f and 851d8523 change behavior without a test.
+- Slow syncs beside one wrong wall clock may still step cluster time. That was later [reproduced in a test of trackers, and fixed](../bugs/replication/slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md).
+- The short idle limit may abort the unrelated waiters of a live client.
+- 9f2d963f and 851d8523 changed behavior without a test. `TestNodeProbesItsCPUOnlyJustBeforeItsJitterEnds` now fails without the first. `TestCongestionExcusesOnlyTheJitterThatABacklogExplains` and `TestThreePreemptedProbesFailACPUTrial` fail without the second.
 - Prepares, validations and clock reads still search all their keys at each wake-up.
 - `finalize` may succeed while all three nodes of a differing group are down. Nodes of v0.2.0 never report a pending record to `node abandon`.
 - On nine nodes, `node abandon` once reported two groups with one copy shortly after `status` was healthy.

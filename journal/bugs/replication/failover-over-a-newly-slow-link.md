@@ -25,7 +25,4 @@ moment staggers its campaigns by up to 500 ms instead of 60 ms. That was not mea
 Without the fix, the get failed in all six cases of `TestFailoverOverANewlySlowLinkIsPrompt`. With it, it takes 0.8 to 1.2 s.
 With the original script, the slowest transfer took 0.9 to 1.5 s in twelve runs, and no call failed.
 
-## At the onset
-
-A model that wrote none of the code killed the leader within 0.3 s of the link's change, before five replies were late. Transfers waited for up to 7.6 s, as without the fix. That is open, and no fix was tried.
-By the code, the first vote splits, and later campaigns wait for the same extension on both replicas, without the rank delay.
+A failover within 0.3 s of the change, before five replies are late, [needed another fix](failover-at-the-onset-of-a-slow-link.md).
