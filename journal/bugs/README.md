@@ -161,6 +161,7 @@ The [design decisions](../README.md) have their own index.
 
 - [An abandonment ignored a survivor's lost rows](recovery/abandon-ignores-lost-rows.md)
 - [An abandonment reported an only copy after it had become final](recovery/abandon-proceeds-past-an-only-copy.md)
+- [`node abandon` took a running move for an only copy](recovery/move-looks-like-an-only-copy.md)
 - [An abandonment missed slow heartbeats](recovery/abandonment-misses-slow-heartbeats.md)
 - [Two-pass copies of two killed nodes lost a commit](recovery/copies-of-two-killed-nodes-lose-a-commit.md)
 - [A copy waited for a receiver that had died](recovery/copy-waits-for-silent-receiver.md)

@@ -177,7 +177,7 @@ type Group struct {
 	// AwaitedNodeIDs are the unreachable nodes for whose logs the replicas on UnconfirmedNodeIDs wait.
 	AwaitedNodeIDs     []uint32 `json:"awaited_node_ids,omitempty"`
 	UnconfirmedNodeIDs []uint32 `json:"unconfirmed_node_ids,omitempty"`
-	// RowSourceNodeIDs have rows that another running replica lacks and cannot get from a log.
+	// RowSourceNodeIDs have rows that another running voter lacks and cannot get from a log.
 	RowSourceNodeIDs []uint32 `json:"row_source_node_ids,omitempty"`
 	// ContradictedNodeIDs have a replica with committed entries that the leader lacks.
 	ContradictedNodeIDs []uint32 `json:"contradicted_node_ids,omitempty"`

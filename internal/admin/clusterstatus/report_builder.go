@@ -191,9 +191,15 @@ func MergeNodeIDs(nodeIDs []uint32, added ...uint32) []uint32 {
 
 // listRowSources returns Group.RowSourceNodeIDs for the replicas of one group, by node ID.
 func listRowSources(replicas map[uint32]*parakvv1.LeaderlessReplica) (nodeIDs []uint32) {
+	var voterIDs []uint32
+	for _, replica := range replicas {
+		voterIDs = MergeNodeIDs(voterIDs, replica.VoterNodeIds...)
+	}
 	for sourceID, source := range replicas {
 		for otherID, other := range replicas {
-			if otherID != sourceID && (other.HasRowGaps || !hasCompactedEntries(other, source)) {
+			// The destination of a move lacks rows that all voters have.
+			isLearner := len(voterIDs) > 0 && !slices.Contains(voterIDs, otherID)
+			if otherID != sourceID && !isLearner && (other.HasRowGaps || !hasCompactedEntries(other, source)) {
 				nodeIDs = MergeNodeIDs(nodeIDs, sourceID)
 			}
 		}

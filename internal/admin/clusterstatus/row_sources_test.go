@@ -20,3 +20,17 @@ func TestReplicaIsARowSourceOnlyIfItsLogDoesNotSuffice(t *testing.T) {
 		}
 	}
 }
+
+func TestDestinationOfAMoveMakesNoVoterARowSource(t *testing.T) {
+	for destination, expected := range map[*parakvv1.LeaderlessReplica]string{
+		{}: "[]",
+		{AppliedIndex: 60, HasRowGaps: true, VoterNodeIds: []uint32{1, 2, 3}}: "[]",
+		{AppliedIndex: 61, HasRowGaps: true, VoterNodeIds: []uint32{2, 3, 4}}: "[1 2]",
+	} {
+		voter := &parakvv1.LeaderlessReplica{FirstLogIndex: 50, AppliedIndex: 60, VoterNodeIds: []uint32{1, 2, 3}}
+		actual := listRowSources(map[uint32]*parakvv1.LeaderlessReplica{1: voter, 2: voter, 4: destination})
+		if fmt.Sprint(actual) != expected {
+			t.Errorf("destination=%v: node_ids=%v, expected %s", destination, actual, expected)
+		}
+	}
+}
