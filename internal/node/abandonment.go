@@ -103,12 +103,14 @@ func (c *controlLoop) storeAbandonment(id kv.NodeID, done func()) {
 	})
 }
 
-// PersistAbandonmentTime stores the directory's time of the latest abandonment as the change horizon, which is
-// all that ends a feed of v0.1.1 at a converted time. It calls done on a loop.
+// PersistAbandonmentTime stores the directory's time of the latest abandonment in the store's horizons, which are
+// all that ends a feed or a read of v0.1.1 at a converted time. It calls done on a loop.
 func (n *Node) PersistAbandonmentTime(done func(struct{})) {
-	horizon := n.GetDirectory().GetAbandonmentTime()
+	d, store := n.GetDirectory(), n.config.Store
+	store.ExpireChanges(d.GetAbandonmentTime())
+	store.ExpireHistory(d.GetRollbackHorizon())
 	n.control.post(func() {
-		n.control.taskLoop.RunDiskTask(func() error { return n.config.Store.PersistChangeHorizon(horizon) }, func() { done(struct{}{}) })
+		n.control.taskLoop.RunDiskTask(store.PersistHorizons, func() { done(struct{}{}) })
 	})
 }
 

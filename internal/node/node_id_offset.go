@@ -25,6 +25,7 @@ func (n *Node) chooseRun(incarnation uint32) {
 // storeDirectory changes the clock first, so that no request that next admits gets a timestamp with an earlier node ID offset.
 func (n *Node) storeDirectory(next *directory.Directory) {
 	n.updateClockOffset(next)
+	n.config.Store.SetAbandonmentTime(next.GetAbandonmentTime())
 	n.directory.Store(next)
 }
 

@@ -46,6 +46,17 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 | `TestConnectThroughTLS` | As strict. The test was outdated, because the client now rightly refuses a certificate without the role of a node. Two new tests check refusals | Kept |
 | `TestScanPageEndsWithinASecond` | Rightly removed with [its fix](../bugs/transactions/one-slow-result-delays-a-page.md): the seed runs something else after almost any change. A unit test has the cause, and every seed keeps the bound of 1 s | Kept |
 
+## Leads on abandonments and the finalization
+
+| Lead | Result |
+|---|---|
+| `finalize` may succeed while all three nodes of a differing group are down | Reproduced on six processes, and [fixed](../bugs/replication/finalization-succeeds-without-a-differing-group.md) |
+| On nine nodes, `node abandon` once reported two groups with one copy shortly after `status` was healthy | A running move caused that report on six processes, which is [fixed](../bugs/recovery/move-looks-like-an-only-copy.md). The first run's data is gone, so its cause is inferred |
+| Seed 7200282 read a deleted key without its timestamp after two abandonments | [The bug that was fixed then](../bugs/backup/abandonment-forgets-recent-deletions.md). The seed fails at 90572de3, and passes there, with both abandonments, once the collection ignores their time |
+
+Two finders' scripts still exit with 1. That of [expired timestamps](../bugs/backup/new-timestamps-expire-beside-an-earlier-release.md) fails 6 of 29 reads, which is the known issue.
+That of `restore --until` follows the manual's former advice of a time just before the log line. A time before the outage, as the manual now advises, restores the right total.
+
 ## Leads without a reproduction or a fix
 
 - An unreadable file may quarantine the last copy of a row in a group that has not been compared yet. An uncompared voter that responds, but cannot be compared, may never be replaced.
@@ -56,6 +67,4 @@ The method is [that of the earlier tests](independent-tests-after-v0.1.1.md). Ea
 - The short idle limit may abort the unrelated waiters of a live client.
 - 9f2d963f and 851d8523 changed behavior without a test. `TestNodeProbesItsCPUOnlyJustBeforeItsJitterEnds` now fails without the first. `TestCongestionExcusesOnlyTheJitterThatABacklogExplains` and `TestThreePreemptedProbesFailACPUTrial` fail without the second.
 - Prepares, validations and clock reads still search all their keys at each wake-up.
-- `finalize` may succeed while all three nodes of a differing group are down. Nodes of v0.2.0 never report a pending record to `node abandon`.
-- On nine nodes, `node abandon` once reported two groups with one copy shortly after `status` was healthy.
-- One seed (7200282, on an unpublished commit) read a deleted key without its timestamp after two abandonments. That matches [a bug that was fixed then](../bugs/backup/abandonment-forgets-recent-deletions.md), but was not traced.
+- Nodes of v0.2.0 never report a pending record to `node abandon`.

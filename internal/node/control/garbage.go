@@ -57,8 +57,9 @@ func (c *Collector) StartIfDue() {
 	now, settings := c.loop.Clock.Peek(), &c.loop.Directory.Settings
 	previous, period := c.periodNumber, getCollectionPeriod(settings)
 	c.periodNumber = now.Microseconds() / uint64(period.Microseconds())
-	// An abandonment starts a round at once, so that the store's change horizon has it before any rollback to v0.1.1.
-	lacksAbandonment := c.loop.Store.GetHorizons().Change < c.loop.Directory.GetAbandonmentTime()
+	// An abandonment starts a round at once, so that the store's horizons have it before any rollback to v0.1.1.
+	horizons := c.loop.Store.GetHorizons()
+	lacksAbandonment := horizons.Change < c.loop.Directory.GetAbandonmentTime() || horizons.History < c.loop.Directory.GetRollbackHorizon()
 	if previous == 0 || (previous >= c.periodNumber && !lacksAbandonment) {
 		return
 	}
@@ -83,6 +84,7 @@ func startsRetirement(previousPeriod, period uint64, node kv.NodeID) bool {
 func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
 	d, step := c.loop.Directory, c.loop.Liveness.GetClockStep()
 	c.loop.Store.ExpireChanges(d.GetChangeHorizon(now, step))
+	c.loop.Store.ExpireHistory(d.GetRollbackHorizon())
 	collection := c.loop.Store.StartCollection(d.GetHistoryHorizon(now, step), d.GetOutcomeHorizon(step.DiscountTime(now, d.Settings.OutcomeRetention)))
 	var owners []mvcc.CompleteSpans
 	pendingCount := c.loop.HostCount

@@ -30,14 +30,6 @@ func (s *Session) PutDeletionChange(key []byte, timestamp hlc.Timestamp, cause k
 // ExpireChanges lets the next Collection remove the change rows below horizon.
 func (s *Store) ExpireChanges(horizon hlc.Timestamp) { s.raiseHorizons(Horizons{Change: horizon}) }
 
-// PersistChangeHorizon is ExpireChanges, and blocks until that is durable.
-func (s *Store) PersistChangeHorizon(horizon hlc.Timestamp) error {
-	if err := s.commitHorizons(Horizons{Change: horizon}); err != nil {
-		return err
-	}
-	return s.Flush()
-}
-
 func (p *collectionPlan) getExpiredChanges() rowcodec.Bounds {
 	return rowcodec.Bounds{Lower: rowcodec.AllChanges.Lower, Upper: rowcodec.AppendChangePrefix(nil, rowcodec.GetChangePeriod(p.horizons.Change), nil)}
 }

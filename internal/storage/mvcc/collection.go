@@ -43,7 +43,10 @@ type Collection struct {
 // the CompleteSpans, flushes the store, and calls PublishSpans.
 func (s *Store) StartCollection(history, outcome hlc.Timestamp) *Collection {
 	s.raiseHorizons(Horizons{History: history, Outcome: rowcodec.RoundDownToPeriod(outcome, s.options.OutcomePeriod)})
-	return &Collection{store: s, plan: collectionPlan{horizons: s.GetHorizons(), lastRevocation: s.revocations.getLastRevocation()}}
+	s.horizons.retention.Store(max(s.horizons.retention.Load(), uint64(history)))
+	horizons := s.GetHorizons()
+	horizons.History = s.getGarbageHorizon(horizons)
+	return &Collection{store: s, plan: collectionPlan{horizons: horizons, lastRevocation: s.revocations.getLastRevocation()}}
 }
 
 // PublishSpans says which keys may be collected, until the next round or a call of

@@ -53,6 +53,8 @@ func (h Horizons) Merge(other Horizons) Horizons {
 
 type horizonState struct {
 	current atomic.Pointer[Horizons]
+	// abandonedAt is the argument of SetAbandonmentTime, and retention the highest history argument of StartCollection.
+	abandonedAt, retention atomic.Uint64
 	// mutex orders the commits of horizonsKey and guards committed.
 	mutex     sync.Mutex
 	committed Horizons
@@ -64,6 +66,31 @@ func (s *Store) GetHorizons() Horizons { return *s.horizons.current.Load() }
 
 // GetHorizons is Store.GetHorizons.
 func (s *Session) GetHorizons() Horizons { return s.store.GetHorizons() }
+
+// SetAbandonmentTime declares that a history horizon up to abandonedAt may be from ExpireHistory, in this
+// store or the source of an import, and so says nothing about the age of a deletion. It is not stored.
+func (s *Store) SetAbandonmentTime(abandonedAt hlc.Timestamp) {
+	s.horizons.abandonedAt.Store(uint64(abandonedAt))
+}
+
+// ExpireHistory raises the history horizon to at most the time of SetAbandonmentTime. It makes no version garbage.
+func (s *Store) ExpireHistory(horizon hlc.Timestamp) { s.raiseHorizons(Horizons{History: horizon}) }
+
+// PersistHorizons blocks until the present horizons are durable.
+func (s *Store) PersistHorizons() error {
+	if err := s.commitHorizons(Horizons{}); err != nil {
+		return err
+	}
+	return s.Flush()
+}
+
+// getGarbageHorizon returns the timestamp up to which deletions and overwritten versions are garbage. horizons is a result of GetHorizons.
+func (s *Store) getGarbageHorizon(horizons Horizons) hlc.Timestamp {
+	if horizons.History > hlc.Timestamp(s.horizons.abandonedAt.Load()) {
+		return horizons.History
+	}
+	return min(horizons.History, max(horizons.Deletion, hlc.Timestamp(s.horizons.retention.Load())))
+}
 
 func (s *Store) loadHorizons() error {
 	err := cmp.Or(s.readHorizons(horizonsKey, &s.horizons.committed), s.readHorizons(mergedHorizonsKey, &s.merger.durableHorizons))

@@ -11,8 +11,8 @@ import (
 )
 
 // Get returns the newest version of key at or below at, which may be a
-// deletion, or the zero Version if there is none. A deletion at or below the
-// history horizon counts as none, whether or not it was collected yet.
+// deletion, or the zero Version if there is none. A deletion at or below
+// getGarbageHorizon counts as none, whether or not it was collected yet.
 func (s *Session) Get(key []byte, at hlc.Timestamp) kv.Version {
 	version := s.PeekVersion(key, at)
 	version.Value = copyBytes(version.Value)
@@ -29,7 +29,7 @@ func (s *Session) PeekVersion(key []byte, at hlc.Timestamp) kv.Version {
 	}
 	version, err := rowcodec.DecodeVersionRow(found.GetKey(), found.GetValue())
 	s.store.latch.PanicOnError(err)
-	if !version.Exists && version.Timestamp <= s.GetHorizons().History {
+	if !version.Exists && version.Timestamp <= s.store.getGarbageHorizon(s.GetHorizons()) {
 		return kv.Version{}
 	}
 	if len(version.Value) == 0 {

@@ -159,11 +159,39 @@ func TestStoreRefusesATimeBeforeAnAbandonmentAfterARollback(t *testing.T) {
 	s.runFor(quietPeriod)
 	s.abandonNode(s.observer, abandoned)
 	s.waitUntil("the store has the abandonment", func() bool { return survivor.GetHorizons().Change > before })
-	var violation error
-	if horizon := survivor.GetHorizons().History; horizon <= before {
-		violation = fmt.Errorf("history_horizon=%d does not exceed read_timestamp=%d", horizon, before)
+	requireBelow(s, "read_timestamp", before, survivor.GetHorizons().History)
+}
+
+func TestRaisedHistoryHorizonKeepsTheTimestampOfARecentDeletion(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	s.commitBatch(makePut(bobSavings, "1"))
+	deletedAt := s.commitBatch(makeDelete(bobSavings))
+	requireDeletion := func() {
+		s.Helper()
+		s.runFor(detectionPeriod)
+		requireEqual(s, "commit_timestamp", hlc.Timestamp(s.submitGet(bobSavings).awaitResponse().GetGet().GetRows()[0].GetCommitTimestamp()), deletedAt)
 	}
-	testcheck.ExpectFailure(t, "After a rollback, v0.1.1 serves a time before an abandonment", violation)
+	g := startWaitingGroupIn(s, bob, absences["crashed"])
+	g.abandonAbsentNode()
+	g.awaitReplacement(bob, g.absent.GetID())
+	requireDeletion()
+
+	remaining := slices.DeleteFunc(slices.Clone(s.cluster.Hosts), func(host *simulation.Host) bool { return host == g.absent })
+	for _, host := range remaining {
+		host.Stop()
+	}
+	s.restartHosts(remaining...)
+	requireDeletion()
+	var violation error
+	for _, host := range remaining {
+		horizon := host.GetHorizons().History
+		requireBelow(s, "deletion_timestamp", deletedAt, horizon)
+		// Every earlier release hides the deletions up to that horizon.
+		violation = fmt.Errorf("history_horizon=%d covers deletion_timestamp=%d", horizon, deletedAt)
+	}
+	testcheck.ExpectFailure(t, "After an abandonment, an earlier release omits the timestamps of recent deletions", violation)
+	g.endAbsence()
+	g.waitUntil("the abandoned node is rejected", g.absent.IsRejected)
 }
 
 // Replicas of the system group that run v0.2.0 do not know that the finalization has asked for a date.
@@ -202,4 +230,5 @@ func TestPersistedAbandonmentTimeIsTheChangeHorizonAfterACrash(t *testing.T) {
 	crashHosts(survivor)
 	survivor.Restart()
 	requireBelow(s, "earlier_position", before, survivor.GetHorizons().Change)
+	requireBelow(s, "read_timestamp", before, survivor.GetHorizons().History)
 }
