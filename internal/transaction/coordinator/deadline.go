@@ -30,7 +30,22 @@ func (c *Coordinator) getMinCommitTimeout() time.Duration {
 // After a wait for a lock, its syncs may have only begun.
 func (t *transaction) isAwaitingSyncs() bool {
 	_, syncTime := t.context.Liveness.GetCommandTime()
-	return t.getState() == commitstate.Staged && t.context.Now-t.stageStartedAt < syncTime && !t.hasWaited
+	return (t.getState() == commitstate.Staged && t.context.Now-t.stageStartedAt < syncTime && !t.hasWaited) || t.isAwaitingSlowSyncs()
+}
+
+// isAwaitingSlowSyncs reports whether an abort would queue behind the Prepare in the record's group.
+func (t *transaction) isAwaitingSlowSyncs() bool {
+	_, syncTime := t.context.Liveness.GetCommandTime()
+	now := t.context.Now
+	if t.getState() != commitstate.Staged || t.hasWaited || now >= min(t.stageStartedAt+3*syncTime, t.commitDeadline) || t.calls.IsAwaitingFailover(t.router) {
+		return false
+	}
+	for call := range t.calls.IterateOutstanding() {
+		if call.Group == t.recordGroup {
+			return true
+		}
+	}
+	return false
 }
 
 // convertToMonotonic returns the monotonic time at which cluster time reaches timestamp.

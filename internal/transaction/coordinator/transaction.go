@@ -356,7 +356,7 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 		if t.getState().HasEnded() && t.machine.IsReleased() && (clusterTime > t.meta.ID.Deadline || now-t.idleSince > 2*t.idleTimeout) {
 			t.removeTransaction(t)
 		}
-	case clusterTime > t.abortAfter || t.hasOverdueStep():
+	case (clusterTime > t.abortAfter || t.hasOverdueStep()) && !t.isAwaitingSlowSyncs():
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v reached its deadline before it could commit", t.meta.ID))
 	case t.isCommitLate(t.getMinCommitTimeout()) && !t.isAwaitingSyncs():

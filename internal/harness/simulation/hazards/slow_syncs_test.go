@@ -124,12 +124,8 @@ func TestCommitWhoseSyncsHaveDoubledUsesItsWholeTimeout(t *testing.T) {
 	commit, control := s.submitTimedCommit(true, timeout, writes), s.submitTimedCommit(true, 10*timeout, writes)
 	control.requireCommit()
 	control.requireLatency(0, timeout)
-	commit.awaitResponse()
-	var violation error
-	if failure := commit.Response.GetError(); failure != nil {
-		violation = fmt.Errorf("error=%q, expected a commit after latency=%v", failure.Message, control.Completed-control.Submitted)
-	}
-	testcheck.ExpectFailure(t, "A commit on slow disks can be aborted before its timeout", violation)
+	commit.requireCommit()
+	commit.requireLatency(0, timeout)
 }
 
 // The failover needs nearly five syncs in succession.
