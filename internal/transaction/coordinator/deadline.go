@@ -27,25 +27,22 @@ func (c *Coordinator) getMinCommitTimeout() time.Duration {
 }
 
 // isAwaitingSyncs reports whether a staged commit may only be waiting for its syncs. An abort would wait for later ones.
-// After a wait for a lock, its syncs may have only begun.
 func (t *transaction) isAwaitingSyncs() bool {
 	_, syncTime := t.context.Liveness.GetCommandTime()
-	return (t.getState() == commitstate.Staged && t.context.Now-t.stageStartedAt < syncTime && !t.hasWaited) || t.isAwaitingSlowSyncs()
+	return t.hasAwaitedOnlySyncs(syncTime) || t.isAwaitingSlowSyncs()
 }
 
-// isAwaitingSlowSyncs reports whether an abort would queue behind the Prepare in the record's group.
+// isAwaitingSlowSyncs allows for syncs that take slowSyncFactor times the estimate, until the deadline. The
+// abort's syncs would then be as slow, so the time that is kept for it would not suffice. A failover ends that allowance.
 func (t *transaction) isAwaitingSlowSyncs() bool {
+	const slowSyncFactor = 2
 	_, syncTime := t.context.Liveness.GetCommandTime()
-	now := t.context.Now
-	if t.getState() != commitstate.Staged || t.hasWaited || now >= min(t.stageStartedAt+3*syncTime, t.commitDeadline) || t.calls.IsAwaitingFailover(t.router) {
-		return false
-	}
-	for call := range t.calls.IterateOutstanding() {
-		if call.Group == t.recordGroup {
-			return true
-		}
-	}
-	return false
+	return t.hasAwaitedOnlySyncs(min(slowSyncFactor*syncTime, t.commitDeadline-t.stageStartedAt)) && !t.calls.IsAwaitingFailover(t.router)
+}
+
+// hasAwaitedOnlySyncs reports whether the commit was staged less than maxDuration ago. After a wait for a lock, its syncs may have only begun.
+func (t *transaction) hasAwaitedOnlySyncs(maxDuration time.Duration) bool {
+	return t.getState() == commitstate.Staged && t.context.Now-t.stageStartedAt < maxDuration && !t.hasWaited
 }
 
 // convertToMonotonic returns the monotonic time at which cluster time reaches timestamp.

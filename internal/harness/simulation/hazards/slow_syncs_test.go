@@ -128,6 +128,37 @@ func TestCommitWhoseSyncsHaveDoubledUsesItsWholeTimeout(t *testing.T) {
 	commit.requireLatency(0, timeout)
 }
 
+// An abort would usually take longer than the rest of the commit. Syncs take from 83 to 500 ms.
+func TestNoCommitOnDisksWithRandomSyncsIsAbortedWithATimeoutOfFiveSyncs(t *testing.T) {
+	const timeout = 1200 * time.Millisecond
+	s := startSlowScript(t)
+	for _, host := range s.cluster.Hosts {
+		makeDiskFault(250*time.Millisecond)(s, host)
+	}
+	s.runFor(8 * time.Second)
+	var commits []call
+	for ; len(commits) < 900; s.runFor(47 * time.Millisecond) {
+		commits = append(commits, s.submitTimedCommit(true, timeout, operations{makeAdd(alice, 1), makeAdd(bob, 1), makePut(fmt.Sprint(carol, "/", len(commits)), "1")}))
+	}
+	for _, commit := range commits {
+		commit.requireCommit()
+		commit.requireLatency(0, timeout)
+	}
+}
+
+func TestCommitOnSlowDisksIsAbortedInTimeIfALeaseholderPauses(t *testing.T) {
+	const syncDelay, timeout = 250 * time.Millisecond, 1200 * time.Millisecond
+	s := startSlowScript(t)
+	s.setFixedSyncDelay(syncDelay)
+	s.runFor(10 * time.Second)
+	leaseholder := s.awaitLeaseholder(bob).Host
+	leaseholder.Pause()
+	commit := s.submitTimedCommit(true, timeout, operations{makeAdd(alice, 1), makeAdd(bob, 1)})
+	commit.requireError(reasonUnavailable)
+	requireBelow(s.script, "latency", commit.Completed-commit.Submitted, timeout)
+	leaseholder.Resume()
+}
+
 // The failover needs nearly five syncs in succession.
 func TestFailoverOnVerySlowDisksEndsWithinTheDefaultTimeout(t *testing.T) {
 	s := startSlowScript(t)
