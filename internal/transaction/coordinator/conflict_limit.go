@@ -17,6 +17,8 @@ const (
 	// maxSampleIntervalCount ends a sample with too few outcomes for a decision.
 	maxSampleIntervalCount = 20
 	minOpenCount           = 2
+	// The limit rises faster after recoveryIntervalCount intervals without a conflict, so that it soon ends even from minOpenCount.
+	recoveryIntervalCount = 20
 	// The limit ends at unusedLimitFactor times the open transactions, of which it assumes at least minConflictKeyCount.
 	unusedLimitFactor = 4
 	// A key is contended for one or two generations after its last conflict.
@@ -32,6 +34,8 @@ type conflictLimit struct {
 	// maxOpenCount is zero without a limit.
 	maxOpenCount int
 	adjustedAt   time.Duration
+	// conflictAt is the time of the latest conflict of a transaction that openCount included.
+	conflictAt time.Duration
 
 	// sampleNumber identifies the sample that began at sampleStart, which these counts cover.
 	sampleNumber                  uint32
@@ -63,6 +67,9 @@ func (l *conflictLimit) recordConflict(now time.Duration, key []byte, isCounted 
 	if !l.hasContendedKeys() || len(l.currentKeys) >= maxGenerationKeyCount {
 		l.startGeneration(now)
 	}
+	if isCounted {
+		l.conflictAt = now
+	}
 	hash := hashKey(key)
 	countedSample := l.currentKeys[hash]
 	if isCounted && countedSample != l.sampleNumber {
@@ -72,7 +79,7 @@ func (l *conflictLimit) recordConflict(now time.Duration, key []byte, isCounted 
 	l.currentKeys[hash] = countedSample
 }
 
-// adjustIfDue lowers maxOpenCount by a quarter, keeps it, or raises it by a sixteenth.
+// adjustIfDue lowers maxOpenCount by a quarter, keeps it, or raises it by a sixteenth, or by an eighth once the conflicts have ended.
 func (l *conflictLimit) adjustIfDue(now, roundTime time.Duration) {
 	interval := max(minConflictInterval, conflictIntervalRoundCount*roundTime)
 	if now-l.adjustedAt < interval {
@@ -89,6 +96,8 @@ func (l *conflictLimit) adjustIfDue(now, roundTime time.Duration) {
 		l.maxOpenCount = max(min(cmp.Or(l.maxOpenCount, math.MaxInt), l.openCount)*3/4, minOpenCount)
 	case l.maxOpenCount > unusedLimitFactor*max(l.openCount, minConflictKeyCount):
 		l.maxOpenCount = 0
+	case l.maxOpenCount > 0 && now-l.conflictAt >= recoveryIntervalCount*interval:
+		l.maxOpenCount += l.maxOpenCount/8 + 1
 	case l.maxOpenCount > 0 && !hasFewCommits:
 		l.maxOpenCount += l.maxOpenCount/16 + 1
 	}

@@ -35,11 +35,14 @@ func TestConflictLimitHoldsOnlyWhileConflictsOnManyKeysOutnumberCommits(t *testi
 	if limit.maxOpenCount != minOpenCount {
 		t.Fatalf("max_open_count=%d, expected %d", limit.maxOpenCount, minOpenCount)
 	}
-	for range 3 * time.Second / minConflictInterval {
-		limit.passInterval(0, 0, 0)
-	}
-	if limit.maxOpenCount != 0 {
-		t.Fatalf("max_open_count=%d after 3 s without conflicts, expected no limit", limit.maxOpenCount)
+	for _, commitCount := range []int{0, 50} {
+		recovering := limit
+		for range 2 * time.Second / minConflictInterval {
+			recovering.passInterval(0, 0, commitCount)
+		}
+		if recovering.maxOpenCount != 0 {
+			t.Fatalf("max_open_count=%d after 2 s without conflicts and with commit_count=%d, expected no limit", recovering.maxOpenCount, commitCount)
+		}
 	}
 }
 
