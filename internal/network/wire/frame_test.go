@@ -43,6 +43,9 @@ func generateMessages(random *rand.Rand) []Message {
 					}
 				}
 			}
+			if scan, isScan := message.(*Scan); isScan {
+				scan.Bound, scan.KeepsTimestamp = 0, false // Their range depends on Timestamp.
+			}
 			// Version 1 lacks these fields.
 			if push, isPush := message.(*Push); isPush {
 				push.BlocksAdds = false

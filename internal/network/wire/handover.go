@@ -22,7 +22,7 @@ type Moved struct {
 	// IsGroupRemoved is set if the group's resolution markers are gone, so that a Prepare
 	// may have been applied and resolved.
 	IsGroupRemoved bool
-	// ReadBound is zero, or the clock at the arrival of a fresh Read or a ReadClock at a group that still served its keys.
+	// ReadBound is zero, or the clock at the arrival of a fresh Read or Scan, or a ReadClock, at a group that still served its keys.
 	// Locks keep their timestamps in a handover, so every lock above it was taken after that arrival.
 	ReadBound hlc.Timestamp
 	// Witness is as in ReadResult, for ReadBound.

@@ -115,6 +115,10 @@ type Scan struct {
 	IsBackground bool
 	// IsFresh asks for ScanResult.NewerTimestamp, after the outcomes of all write locks that are present.
 	IsFresh bool
+	// Bound is as in Read, and requires IsFresh. Its encoding rounds it up to the end of its microsecond, and v0.2.1 and earlier releases ignore it.
+	Bound hlc.Timestamp
+	// KeepsTimestamp, with a Bound, keeps the leaseholder from repeating the scan at its own clock, for which it would wait for later locks.
+	KeepsTimestamp bool
 	// SkipMicroseconds is the time after which the scan stops passing keys that have no visible row.
 	SkipMicroseconds uint32
 	// RemainingSpan has keys that the caller may still scan, those of Span included. Long bounds are rounded inward.
@@ -131,9 +135,50 @@ func (m *Scan) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MaxRowCount)
 	codec.Uint(c, &m.MaxBytes)
 	c.Bool(&m.IsBackground)
-	c.Bool(&m.IsFresh)
+	m.codeFreshness(c)
 	codec.Uint(c, &m.SkipMicroseconds)
 	m.RemainingSpan.Code(c)
+}
+
+// codeFreshness codes IsFresh, Bound and KeepsTimestamp as one varint, after Timestamp. Every release
+// decodes a bool as a varint of up to 35 bits and takes any value but 0 for true, so no version gates it.
+func (m *Scan) codeFreshness(c *codec.Codec) {
+	var value uint32
+	if !c.IsDecoding() {
+		value = m.packFreshness()
+	}
+	codec.Uint(c, &value)
+	if c.IsDecoding() {
+		m.unpackFreshness(value)
+	}
+}
+
+// packFreshness returns 0 or 1 without a Bound. Otherwise the lowest bit is KeepsTimestamp, and the others are one more than the
+// microseconds from Timestamp to Bound. It omits a Bound that does not fit, and the scan then waits for all locks that are present.
+func (m *Scan) packFreshness() uint32 {
+	const maxOffsetMicroseconds = 1<<31 - 2
+	offset := m.Bound.Microseconds() - m.Timestamp.Microseconds()
+	switch {
+	case !m.IsFresh:
+		return 0
+	case m.Bound == 0 || m.Bound < m.Timestamp || offset > maxOffsetMicroseconds:
+		return 1
+	case m.KeepsTimestamp:
+		return uint32(offset+1)<<1 | 1
+	default:
+		return uint32(offset+1) << 1
+	}
+}
+
+func (m *Scan) unpackFreshness(value uint32) {
+	m.IsFresh, m.Bound, m.KeepsTimestamp = value != 0, 0, false
+	if value < 2 {
+		return
+	}
+	bound := hlc.MakeTimestamp(m.Timestamp.Microseconds()+uint64(value>>1)-1, hlc.MaxNodeID)
+	if bound >= m.Timestamp {
+		m.Bound, m.KeepsTimestamp = bound, value&1 != 0
+	}
 }
 
 // Row is an existing key.
@@ -253,8 +298,21 @@ func CopyWithReadBound(request Message, bound hlc.Timestamp) Message {
 	} else if clock, isClock := request.(*ReadClock); isClock && !clock.Reserve && clock.Bound != BoundWithoutWounds {
 		clock = new(*clock)
 		clock.Bound, request = bound, clock
+	} else if scan, isScan := request.(*Scan); isScan && scan.IsFresh {
+		scan = new(*scan)
+		scan.Bound, request = bound, scan
 	}
 	return request
+}
+
+// CopyAfterRedirect is CopyWithReadBound for the caller of a request. A scan keeps its timestamp from its second
+// interrupted wait on. One lease move thus leaves its cost on a busy span low, and continuous ones cannot starve it.
+func CopyAfterRedirect(request Message, bound hlc.Timestamp) Message {
+	copied := CopyWithReadBound(request, bound)
+	if scan, isScan := request.(*Scan); isScan && scan.IsFresh && scan.Bound != 0 {
+		copied.(*Scan).KeepsTimestamp = true
+	}
+	return copied
 }
 
 // ClockResult responds to a ReadClock with a timestamp above those locks' commits.

@@ -166,6 +166,8 @@ func getReadBound(body wire.Message) hlc.Timestamp {
 	switch body := body.(type) {
 	case *wire.Read:
 		return body.Bound
+	case *wire.Scan:
+		return body.Bound
 	case *wire.ReadClock:
 		return body.Bound
 	default:

@@ -56,7 +56,7 @@ type scanPass struct {
 }
 
 func isRenewable(scan *wire.Scan) bool {
-	return scan.IsFresh && scan.Reader == nil && scan.MaxRowCount <= maxRenewableRowCount
+	return scan.IsFresh && !scan.KeepsTimestamp && scan.Reader == nil && scan.MaxRowCount <= maxRenewableRowCount
 }
 
 func (p *scanPass) limitSpan(scan *wire.Scan) kv.Span {
@@ -70,7 +70,7 @@ func (p *scanPass) limitSpan(scan *wire.Scan) kv.Span {
 // getScanBound returns the lock timestamp up to which the scan waits.
 func (r *request) getScanBound(scan *wire.Scan) hlc.Timestamp {
 	if scan.IsFresh {
-		return max(r.bound, r.scanPass.timestamp)
+		return max(r.bound, scan.Timestamp, r.scanPass.timestamp)
 	}
 	return scan.Timestamp
 }

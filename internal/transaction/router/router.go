@@ -392,7 +392,7 @@ func (r *Router) HandleResponse(envelope *wire.Envelope) {
 		r.finish(call, redirect)
 	case isRedirect:
 		if redirect.ReadBound != 0 && call.isConfirmed(redirect.Witness) {
-			call.Request = wire.CopyWithReadBound(call.Request, redirect.ReadBound)
+			call.Request = wire.CopyAfterRedirect(call.Request, redirect.ReadBound)
 		}
 		if envelope.From == call.target {
 			r.followRedirect(call, redirect.Leader)
