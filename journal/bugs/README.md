@@ -97,6 +97,8 @@ The [design decisions](../README.md) have their own index.
 - [Scans of 700 rows kept failing after a pause](transactions/scans-stay-collapsed-after-a-pause.md)
 - [Scans in transactions stayed collapsed after a pause](transactions/scans-in-transactions-stay-collapsed.md)
 - [Hung transactions of a live client blocked a key in turn](transactions/hung-transactions-block-a-key-in-turn.md)
+- [Continuous lease moves starved scans of busy keys](transactions/lease-moves-starve-scans.md)
+- [The conflict limit outlasted its conflicts by over 2 s](transactions/conflict-limit-ends-late.md)
 - [A rollback after a long lock wait aborted slow transactions in its queue](transactions/rollback-counts-as-a-hung-holder.md)
 - [The short idle limit aborted other waiters of a live client](transactions/idle-limit-aborts-unrelated-waiters.md)
 - [Scans of 20 rows on a busy account took seconds](transactions/small-scans-of-a-busy-account-take-seconds.md)

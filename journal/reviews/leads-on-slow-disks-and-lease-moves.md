@@ -27,9 +27,7 @@ A similar load showed it, with a move every 250 ms. The same scans without `is_l
 | Fresh | 1,000 | 6.3 s | 9 | 9.5 |
 | Clocks first | 1,000 | 0.74 s | 0 | 1.6 |
 
-**Open.** `TestWaitingScanIgnoresLaterLocksAfterALeaseMove` is an expected failure. Keeping the bound needs a new field in the request, and so a cluster version. A small scan also raises its own bound when it
-renews its timestamp. A fallback to clocks after a redirect needs no field, but would make the scan depend on the groups beyond its page. Neither was built.
-A leader keeps its lease for 2 s before it returns it, so only `TransferLease` reaches these rates.
+[A scan now keeps its bound](../bugs/transactions/lease-moves-starve-scans.md). A leader keeps its lease for 2 s before it returns it, so only `TransferLease` reaches these rates.
 
 ## A stopped zone beside syncs of 150 ms
 
