@@ -19,7 +19,7 @@ that were aborted in time, and then those whose abort responded late. No commit 
 | A late commit continues | No fault, 12,648 commits | All syncs double, 1,440 | Syncs of another group rise to 2 s, 1,440 | Another group's leaseholder pauses, 1,440 |
 |---|--:|--:|--:|--:|
 | For two syncs, as before | 36; 51 | 78; 374 | 474; 296 | 834; 48 |
-| While its record's Prepare is in flight | 25; 30 | 29; 296 | 491; 233 | 790; 62 |
+| While its record's Prepare is in flight (4e89d370, removed) | 25; 30 | 29; 296 | 491; 233 | 790; 62 |
 | The same, and then also for its other Prepares (a patch only) | 25; 30 | 29; 232 | 437; 260 | 750; 46 |
 | **For four syncs** | 0; 0 | 0; 125 | 177; 468 | 762; 66 |
 
