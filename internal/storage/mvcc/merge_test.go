@@ -285,8 +285,9 @@ func TestMergesExceedTheDemandOfFlushesOnlyOnceThoseHaveStopped(t *testing.T) {
 		{time.Millisecond, time.Second, true}, {time.Hour, maxFlushInterval, true},
 	} {
 		var history [flushHistoryLength + 1]time.Time
+		now := time.Now()
 		for index := range history {
-			history[index] = time.Now().Add(-test.idleDuration - time.Duration(flushHistoryLength-index)*test.interval)
+			history[index] = now.Add(-test.idleDuration - time.Duration(flushHistoryLength-index)*test.interval)
 		}
 		store.pace.history.Store(&history)
 		if rate := store.getMergeRate(store.getLayout(), upperSection); rate == 0 || (rate >= minMergeBytesPerSecond) != test.expectsIdleRate {
