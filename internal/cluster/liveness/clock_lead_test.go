@@ -172,6 +172,54 @@ func TestUnobservedLeadCoversAnyLeadOverTheWallClocks(t *testing.T) {
 	requireAtLeast(t, "unobserved_lead", first.GetUnobservedLead(time.Minute), lead-time.Second)
 }
 
+// startClusterWithUnobservedLead returns nodes that have all started after cluster time gained lead over their wall clocks.
+func startClusterWithUnobservedLead(t *testing.T, lead time.Duration) *testCluster {
+	c, _, _, _ := startTestCluster(t)
+	for _, n := range c.nodes {
+		n.wallClockOffset = -lead
+	}
+	c.restartAllNodes((*testNode).HoldClockForRestart)
+	return c
+}
+
+func TestWallClocksThatAdvanceHideNoUnobservedLead(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount int
+		restarts  bool
+	}{"one": {1, false}, "one before a restart": {1, true}, "all": {3, false}} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithUnobservedLead(t, 3*time.Second)
+			lead := c.nodes[0].wallLead
+			requireAtLeast(t, "lead", lead, 2*time.Second)
+			for _, n := range c.nodes[:test.nodeCount] {
+				n.wallClockOffset += time.Minute
+			}
+			if test.restarts {
+				c.restartAllNodes((*testNode).HoldClockForRestart)
+			}
+			c.runFor(5 * time.Second)
+			for _, n := range c.nodes {
+				requireAtLeast(t, "unobserved_lead", n.GetUnobservedLead(time.Minute), lead-100*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestUnobservedLeadEndsOnceItIsAbsorbed(t *testing.T) {
+	c := startClusterWithUnobservedLead(t, 200*time.Millisecond)
+	c.runFor(30 * time.Second)
+	requireAtLeast(t, "limit", 2*wallTolerance, c.nodes[0].GetUnobservedLead(time.Hour))
+}
+
+func TestCorrectedWallClockLeavesABoundedUnobservedLead(t *testing.T) {
+	c, first, second, _ := startTestCluster(t)
+	first.wallClockOffset = -24 * time.Hour
+	c.runFor(time.Second)
+	first.wallClockOffset = 0
+	c.runFor(time.Second)
+	requireAtLeast(t, "limit", maxRetainedLead, second.GetUnobservedLead(time.Hour))
+}
+
 func TestRestartIsPromptWhileClusterTimeLeadsBySeconds(t *testing.T) {
 	c, first, _, _ := startTestCluster(t)
 	for _, n := range c.nodes {

@@ -26,6 +26,7 @@ type stepDetector struct {
 	history hlc.StepHistory
 	// smallStepLead is the part of cluster time's lead over the wall clocks that steps below minClockStep have caused.
 	smallStepLead time.Duration
+	drift         drift
 	// These are from the State of the previous run.
 	initialCeiling       hlc.Timestamp
 	initialWallClockLead time.Duration
@@ -57,7 +58,8 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 		previous, skipped = d.initialCeiling, min(clusterTime.Sub(d.initialCeiling), d.initialWallClockLead)
 	}
 	if isSynchronized && skipped >= minClockStep {
-		d.step = d.extendStep(previous, hlc.Step{End: clusterTime, Duration: skipped})
+		d.step = d.extendStep(d.step, previous, hlc.Step{End: clusterTime, Duration: skipped})
+		d.drift.earlierStep = d.step
 	}
 	if isSynchronized {
 		if skipped-d.readingTime >= minHistoryStep {
@@ -65,6 +67,7 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 		}
 		if d.clusterTime != 0 && skipped < minClockStep {
 			d.smallStepLead += skipped
+			d.observeDrift(clusterTime, now, skipped)
 		}
 		d.clusterTime, d.observedAt, d.readingTime = clusterTime, now, now-startedAt
 	}
@@ -72,10 +75,10 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	return d.step
 }
 
-// extendStep returns next with the earlier steps that still had an effect at the reading previous. The caller holds the mutex.
-func (d *stepDetector) extendStep(previous hlc.Timestamp, next hlc.Step) hlc.Step {
-	if previous.Sub(d.step.End) < d.maxRetention {
-		next.Duration += d.step.Duration
+// extendStep adds earlier to next if it still had an effect at the reading previous. The caller holds the mutex.
+func (d *stepDetector) extendStep(earlier hlc.Step, previous hlc.Timestamp, next hlc.Step) hlc.Step {
+	if previous.Sub(earlier.End) < d.maxRetention {
+		next.Duration += earlier.Duration
 	}
 	return next
 }
@@ -87,12 +90,21 @@ func (t *Tracker) getWallClockLead() time.Duration {
 	return max(t.config.ReadWallClock().Sub(time.UnixMicro(int64(t.config.Clock.Peek().Microseconds()))), 0)
 }
 
+// maxRetainedLead bounds the part of unabsorbedLead that outlasts a forward correction of the wall clocks, which may have been far behind.
+const maxRetainedLead = time.Minute
+
+// updateUnabsorbedLead takes the lead over the slowest wall clock, which cluster time follows, and by how much this heartbeat slows it.
+// A wall clock that advances lowers that lead, but absorbs no step.
+func (t *Tracker) updateUnabsorbedLead(lead, slew time.Duration) {
+	t.unabsorbedLead = max(lead, min(t.unabsorbedLead-slew, maxRetainedLead))
+}
+
 // GetUnobservedLead bounds the steps of failovers in the last age that precede this run, and that cluster time has yet to absorb.
 func (t *Tracker) GetUnobservedLead(age time.Duration) time.Duration {
-	if t.config.ReadMonotonic()-t.startedAt >= age+promiseDuration+maxRestartDelay || t.wallLead <= wallTolerance {
+	if t.config.ReadMonotonic()-t.startedAt >= age+promiseDuration+maxRestartDelay || t.unabsorbedLead <= wallTolerance {
 		return 0
 	}
-	return t.wallLead
+	return t.unabsorbedLead
 }
 
 // IsAbsorbingStep reports whether a small step may have put cluster time ahead of the wall clocks, so that it runs slow.

@@ -48,6 +48,8 @@ type testNode struct {
 	isPaused bool
 	// outboundDelay is added to the transit time of the node's messages.
 	outboundDelay time.Duration
+	// slewPerStep changes the rate of the monotonic clock and of the wall clock, as a time daemon does. slewedTime is its sum.
+	slewPerStep, slewedTime time.Duration
 }
 
 // storedState is a State as the node's log record has it.
@@ -93,11 +95,11 @@ func startTestCluster(t *testing.T) (c *testCluster, first, second, third *testN
 
 // restartNode replaces the node's Tracker, as after a power loss.
 func (c *testCluster) restartNode(n *testNode) {
-	readMonotonic := func() time.Duration { return c.now }
+	readMonotonic := func() time.Duration { return c.now + n.slewedTime }
 	clock := hlc.NewClock(uint32(n.id), readMonotonic)
 	n.Tracker = NewTracker(Config{
 		NodeID: n.id, Clock: clock, Metrics: metrics.New(), ReadMonotonic: readMonotonic,
-		ReadWallClock: func() time.Time { return time.Unix(2_000_000_000, 0).Add(c.now + n.wallClockOffset) },
+		ReadWallClock: func() time.Time { return time.Unix(2_000_000_000, 0).Add(readMonotonic() + n.wallClockOffset) },
 		Send: func(to kv.NodeID, body wire.Message) {
 			header := wire.FrameHeader{Clock: clock.Peek(), RunID: n.GetRunID(), LogPosition: n.disk.logPosition}
 			c.messages = append(c.messages, sentMessage{from: n, to: c.nodes[to-1], header: header, body: body, arrivesAt: c.now + n.outboundDelay})
@@ -124,15 +126,16 @@ func (c *testCluster) runStep() {
 	messages := c.messages
 	c.messages = nil
 	for _, n := range c.nodes {
+		n.slewedTime += n.slewPerStep
 		if n.isPaused {
 			continue
 		}
 		if state := n.unsyncedState; state != nil && !n.isDiskStalled {
 			n.unsyncedState, n.disk.state = nil, codec.Append(nil, (*storedState)(state))
 			n.disk.logPosition++
-			n.ConfirmDurable(state, c.now)
+			n.ConfirmDurable(state, n.config.ReadMonotonic())
 		}
-		n.Tick(c.now)
+		n.Tick(n.config.ReadMonotonic())
 	}
 	for _, m := range messages {
 		if m.from.isOutboundBlocked || m.to.isInboundBlocked {
@@ -148,10 +151,10 @@ func (c *testCluster) runStep() {
 			m.to.HandleHeartbeat(m.from.id, body)
 		case *wire.HeartbeatReply:
 			m.to.HandleReply(m.from.id, body)
-			m.to.ObserveRoundTrip(m.from.id, body, c.now)
+			m.to.ObserveRoundTrip(m.from.id, body, m.to.config.ReadMonotonic())
 		case *wire.SilenceReport:
 			if !c.dropsSilenceReports {
-				m.to.HandleSilenceReport(m.from.id, body, c.now)
+				m.to.HandleSilenceReport(m.from.id, body, m.to.config.ReadMonotonic())
 			}
 		}
 	}

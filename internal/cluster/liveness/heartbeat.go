@@ -66,6 +66,8 @@ type schedule struct {
 	wallLead time.Duration
 	// smallStepLead is the part of it that failovers may have caused.
 	smallStepLead time.Duration
+	// unabsorbedLead bounds the steps that cluster time has yet to absorb, whichever wall clock is right.
+	unabsorbedLead time.Duration
 	// isolationProbedSince is set while each other zone has an overdue peer. A responding peer renews it, and this node's stalls postpone it.
 	isolationProbedSince time.Duration
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
@@ -364,9 +366,11 @@ func (t *Tracker) followWallClocks(now, slew time.Duration) {
 	t.wallLead = getUnixTime(t.config.Clock.Peek()) - max(fastest, own)
 	t.GetClockStep()
 	t.smallStepLead = t.stepDetector.limitSmallStepLead(t.wallLead)
-	if t.wallLead > wallTolerance {
-		t.config.Clock.LowerOffset(slew)
+	if t.wallLead <= wallTolerance {
+		slew = 0
 	}
+	t.updateUnabsorbedLead(getUnixTime(t.config.Clock.Peek())-min(slowest, own), slew)
+	t.config.Clock.LowerOffset(slew)
 	t.updateAbandonmentHorizon()
 	t.synchronized.Store(true)
 }

@@ -43,5 +43,5 @@ func (t *Tracker) getStepAtRestart() hlc.Step {
 	d := &t.stepDetector
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.extendStep(clock, hlc.Step{End: t.requestedCeiling, Duration: t.requestedCeiling.Sub(clock)})
+	return d.extendStep(d.step, clock, hlc.Step{End: t.requestedCeiling, Duration: t.requestedCeiling.Sub(clock)})
 }

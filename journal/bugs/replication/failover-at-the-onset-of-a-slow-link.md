@@ -17,7 +17,7 @@ The time is that from the kill to the first successful get in the simulation, fo
 | 200 ms | 1.4 to 4.7 s | 1.4 s | 0.8 s |
 | 300 ms | 1.9 to over 10 s | Over 1.5 s, so the test's get failed | 1.2 s |
 
-The rank delay was built and removed. It leaves the first split, and gained nothing beside the yielding.
+The rank delay is commit 6a700ca6f, which the next one removes. It leaves the first split, and gained nothing beside the yielding.
 
 **Lapsing leases.** At 350 ms the election ended in time, but gets still took 8 to 9 s, also if the kill came 1 s later. Such a lease lapses during each heartbeat interval, and two rules missed that:
 

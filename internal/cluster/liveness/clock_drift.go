@@ -1,0 +1,52 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+// Cluster time rises to every peer's timestamp, so it runs at the rate of the fastest monotonic clock. A time daemon that
+// slews a wall clock changes that rate by up to 10%. The other nodes see this drift as gains that are too small to be
+// steps. They add it to the sum of the steps, which their replies pass on, so an age follows the slowest clock.
+
+const (
+	// minDriftStep is the drift from which it is added.
+	minDriftStep = 100 * time.Millisecond
+	// A rate below 1/minDriftDivisor is the normal difference of two oscillators.
+	minDriftDivisor = 5000
+	// A gain counts as drift up to minHistoryStep plus 1/maxDriftDivisor of the elapsed time. The rest is a small step.
+	maxDriftDivisor = 8
+	// maxDriftSum is the sum of the steps from which no drift is added. Each addition renews the
+	// whole sum, so a clock whose rate stays wrong would otherwise postpone garbage collection without limit.
+	maxDriftSum = 2 * time.Hour
+)
+
+// drift is what cluster time has gained on the monotonic clock, and stepDetector.step lacks.
+type drift struct {
+	// excess is the gain since startedAt beyond the rate 1/minDriftDivisor.
+	excess    time.Duration
+	startedAt time.Duration
+	// earlierStep is stepDetector.step at startedAt. A later one may have a peer's view of the same drift.
+	earlierStep hlc.Step
+}
+
+// observeDrift takes the reading clusterTime at now, which has gained skipped since the previous one. The caller holds the mutex.
+func (d *stepDetector) observeDrift(clusterTime hlc.Timestamp, now, skipped time.Duration) {
+	if d.drift.excess == 0 {
+		d.drift.startedAt, d.drift.earlierStep = d.observedAt, d.step
+	}
+	elapsed := now - d.observedAt
+	gain := min(skipped-d.readingTime, minHistoryStep+elapsed/maxDriftDivisor)
+	d.drift.excess = max(d.drift.excess+gain-elapsed/minDriftDivisor, 0)
+	if d.drift.excess < minDriftStep {
+		return
+	}
+	duration := d.drift.excess + (now-d.drift.startedAt)/minDriftDivisor
+	d.drift.excess = 0
+	step := d.extendStep(d.drift.earlierStep, d.clusterTime, hlc.Step{End: clusterTime, Duration: duration})
+	step = step.Merge(d.step, d.maxRetention)
+	if step.Duration < maxDriftSum {
+		d.step = step
+	}
+}

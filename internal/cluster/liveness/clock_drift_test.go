@@ -1,0 +1,66 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
+)
+
+// maxSlewPerStep is the default limit of chrony.
+const maxSlewPerStep = stepDuration / 12
+
+func TestSlewedClockAddsNoAge(t *testing.T) {
+	const duration = 30 * time.Second
+	for name, test := range map[string]struct {
+		slewPerStep, wallClockOffset time.Duration
+		// isFollowed lets the right wall clocks be ahead of cluster time, as if the cluster had started beside the wrong one.
+		isFollowed, restarts bool
+	}{
+		"behind":                {slewPerStep: maxSlewPerStep, wallClockOffset: -10 * time.Second},
+		"behind from the start": {slewPerStep: maxSlewPerStep, isFollowed: true},
+		"ahead":                 {slewPerStep: maxSlewPerStep},
+		"at 0.9%":               {slewPerStep: stepDuration * 9 / 1000},
+		"before a restart":      {slewPerStep: maxSlewPerStep, restarts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, slewed, second, third := startTestCluster(t)
+			slewed.slewPerStep, slewed.wallClockOffset = test.slewPerStep, test.wallClockOffset
+			if test.isFollowed {
+				second.wallClockOffset, third.wallClockOffset = time.Hour, time.Hour
+			}
+			writtenAt, timestamp := c.now, second.config.Clock.Now()
+			c.runFor(duration)
+			if test.restarts {
+				slewed.slewPerStep = 0
+				c.restartAllNodes((*testNode).HoldClockForRestart)
+			}
+			for _, n := range c.nodes {
+				age := n.GetClockStep().DiscountTime(n.config.Clock.Peek(), time.Minute).Sub(timestamp)
+				requireAtLeast(t, "limit", c.now-writtenAt+minDriftStep+2*minHistoryStep, age)
+				// Two nodes observe the drift, which counts only once.
+				requireAtLeast(t, "age", age, c.now-writtenAt-minDriftStep)
+			}
+		})
+	}
+}
+
+func TestNormalDifferenceOfClockRatesIsNoStep(t *testing.T) {
+	c, first, second, _ := startTestCluster(t)
+	first.slewPerStep = stepDuration / 10_000
+	c.runFor(20 * time.Minute)
+	requireEqual(t, "step", second.GetClockStep(), hlc.Step{})
+}
+
+func TestDriftDoesNotRenewAVeryLongStep(t *testing.T) {
+	c, first, second, _ := startTestCluster(t)
+	for _, n := range c.nodes {
+		n.wallClockOffset = 24 * time.Hour
+	}
+	c.runFor(time.Second)
+	step := second.GetClockStep()
+	requireAtLeast(t, "step_duration", step.Duration, maxDriftSum)
+	first.slewPerStep = maxSlewPerStep
+	c.runFor(5 * time.Second)
+	requireEqual(t, "step", second.GetClockStep(), step)
+}
