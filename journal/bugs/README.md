@@ -264,6 +264,8 @@ The [design decisions](../README.md) have their own index.
 - [Slow syncs beside one wrong wall clock stepped cluster time](replication/slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md)
 - [One slewed clock shortened ages and retention periods](replication/slewed-clock-shortens-ages.md)
 - [One fast wall clock after crashes made a new rule expire rows early](replication/fast-wall-clock-hides-the-steps-of-crashes.md)
+- [Restored rows expired early if their rule was set after crashes of the source](backup/restored-rows-expire-early-after-crashes.md)
+- [After a clock correction, every restart suspended expiry](operations/restarts-suspend-expiry-after-a-clock-correction.md)
 - [Restarts took seconds after many crashes](replication/restarts-take-seconds-after-many-crashes.md)
 - [A failover at the onset of a slow link took seconds](replication/failover-at-the-onset-of-a-slow-link.md)
 - [Rows expired early if their rule was set after repeated crashes](replication/rows-expire-early-after-repeated-crashes.md)

@@ -161,7 +161,7 @@ func TestRestartDelayForTheCeilingOfAnEarlierRelease(t *testing.T) {
 	}
 }
 
-// Each crash adds to the lead, because a restarted node does not know the earlier steps.
+// Each crash adds to the lead, and an earlier release stores those steps only if the cluster has an expiry rule.
 func TestUnobservedLeadCoversAnyLeadOverTheWallClocks(t *testing.T) {
 	const lead = 9 * time.Second
 	c, first, _, _ := startTestCluster(t)
@@ -211,13 +211,11 @@ func TestUnobservedLeadEndsOnceItIsAbsorbed(t *testing.T) {
 	requireAtLeast(t, "limit", 2*wallTolerance, c.nodes[0].GetUnobservedLead(time.Hour))
 }
 
-func TestCorrectedWallClockLeavesABoundedUnobservedLead(t *testing.T) {
-	c, first, second, _ := startTestCluster(t)
-	first.wallClockOffset = -24 * time.Hour
-	c.runFor(time.Second)
-	first.wallClockOffset = 0
-	c.runFor(time.Second)
-	requireAtLeast(t, "limit", maxRetainedLead, second.GetUnobservedLead(time.Hour))
+func TestWallClocksThatWereSetBackDelayExpiryOnlyBriefly(t *testing.T) {
+	c := startClusterWithUnobservedLead(t, time.Hour)
+	for age, limit := range map[time.Duration]time.Duration{20 * time.Second: 4 * time.Second, 24 * time.Hour: time.Minute} {
+		requireAtLeast(t, "limit", limit, c.nodes[0].GetUnobservedLead(age))
+	}
 }
 
 func TestRestartIsPromptWhileClusterTimeLeadsBySeconds(t *testing.T) {

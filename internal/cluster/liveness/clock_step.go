@@ -90,28 +90,26 @@ func (t *Tracker) getWallClockLead() time.Duration {
 	return max(t.config.ReadWallClock().Sub(time.UnixMicro(int64(t.config.Clock.Peek().Microseconds()))), 0)
 }
 
-// maxRetainedLead bounds the part of unabsorbedLead that outlasts a forward correction of the wall clocks, which may have been far behind.
-const maxRetainedLead = time.Minute
+// A lead over the wall clocks may also be that of a clock that was set back, by any amount. So it counts only up to
+// maxUnabsorbedLead, and delays a deletion by at most 1/unobservedLeadDivisor of the age, or by the steps of a few failovers.
+const (
+	maxUnabsorbedLead     = time.Minute
+	unobservedLeadDivisor = 5
+)
 
 // updateUnabsorbedLead takes the lead over the slowest wall clock, which cluster time follows, and by how much this heartbeat slows it.
 // A wall clock that advances lowers that lead, but absorbs no step.
 func (t *Tracker) updateUnabsorbedLead(lead, slew time.Duration) {
-	t.unabsorbedLead = max(lead, min(t.unabsorbedLead-slew, maxRetainedLead))
+	t.unabsorbedLead = min(max(lead, t.unabsorbedLead-slew), maxUnabsorbedLead)
 }
 
-// GetUnobservedLead bounds the steps of failovers in the last age that precede this run, and that cluster time has yet to absorb.
+// GetUnobservedLead estimates the steps in the last age that precede this run and that no node has stored, because
+// all failed at once or ran an earlier release. It returns the lead that cluster time has yet to absorb.
 func (t *Tracker) GetUnobservedLead(age time.Duration) time.Duration {
 	if t.config.ReadMonotonic()-t.startedAt >= age+promiseDuration+maxRestartDelay || t.unabsorbedLead <= wallTolerance {
 		return 0
 	}
-	return t.unabsorbedLead
-}
-
-// IsAbsorbingStep reports whether a small step may have put cluster time ahead of the wall clocks, so that it runs slow.
-func (t *Tracker) IsAbsorbingStep() bool {
-	t.stepDetector.mutex.Lock()
-	defer t.stepDetector.mutex.Unlock()
-	return t.stepDetector.smallStepLead > wallTolerance
+	return min(t.unabsorbedLead, max(age/unobservedLeadDivisor, maxWallLead+maxRestartDelay))
 }
 
 // limitSmallStepLead returns smallStepLead, after bounding it by the whole lead.

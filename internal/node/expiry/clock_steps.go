@@ -1,7 +1,6 @@
 package expiry
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -9,7 +8,7 @@ import (
 )
 
 // Each node observes the steps of cluster time while it runs. The leaseholder of the system group
-// stores them in the directory, for the nodes that start later and for the rules that are set later.
+// stores them in the directory, for the nodes that start later, the rules that are set later, and backups.
 
 // minStoredStep is the sum from which steps are stored. It exceeds the difference between two nodes' observations of one step.
 const minStoredStep = 100 * time.Millisecond
@@ -22,11 +21,6 @@ func (d *Deleter) StoreClockStepsIfDue() {
 	}
 	unstored := observed.ListStepsAfter(current.GetClockSteps().GetEnd())
 	if unstored.SumDurations() < minStoredStep {
-		return
-	}
-	// Without a rule, the steps of failovers and expired promises can wait: cluster time slows to absorb them.
-	isLarge := func(step hlc.Step) bool { return step.Duration >= minStoredStep }
-	if len(current.ExpiryRules) == 0 && (d.loop.Liveness.IsAbsorbingStep() || !slices.ContainsFunc(unstored, isLarge)) {
 		return
 	}
 	d.isStoringSteps = true
@@ -47,6 +41,6 @@ func (d *Deleter) getCutoff(rule directory.ExpiryRule, now hlc.Timestamp) hlc.Ti
 		now.Sub(d.loop.Liveness.GetClockStep().DiscountTime(now, rule.Age)),
 		observed.SumSkippedTime(now, rule.Age),
 		current.GetClockSteps().Extend(observed).SumSkippedTime(now, rule.Age))
-	skipped += d.loop.Liveness.GetUnobservedLead(rule.Age) // Without a rule, such steps were not stored.
+	skipped += d.loop.Liveness.GetUnobservedLead(rule.Age) // An earlier release stores no small step without a rule.
 	return current.GetExpiryCutoff(rule, now, hlc.Step{End: now, Duration: skipped})
 }

@@ -12,3 +12,5 @@ Crashes exceed that, because a restarted node forgets the earlier steps.
 **Test.** `TestUnobservedLeadCoversAnyLeadOverTheWallClocks` failed without it. The finder's script passed once, but that run ended with a lead of only 1.3 s, so it shows little.
 
 **Cost.** If the wall clocks were set back, a node deletes rows later by that lead, for one age of the rule after its start.
+
+That cost [was a bug](../operations/restarts-suspend-expiry-after-a-clock-correction.md). The steps are now [always stored](../backup/restored-rows-expire-early-after-crashes.md), and the discount is bounded again.

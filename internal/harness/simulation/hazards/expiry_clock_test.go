@@ -3,6 +3,8 @@ package hazards
 import (
 	"testing"
 	"time"
+
+	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 )
 
 // stepWallClocks waits until cluster time has followed.
@@ -86,4 +88,21 @@ func TestRuleThatIsSetAfterTwoDistantStepsDiscountsBoth(t *testing.T) {
 	s.restartHosts(s.cluster.Hosts...)
 	s.setExpiryRule(clockTestRuleAge)
 	s.requireLifetime(writtenAt)
+}
+
+// A backup gets the steps from GetStepHistory.
+func TestStepsOfFailoversOutlastTheirObserversWithoutARule(t *testing.T) {
+	s := startScript(t)
+	startedAt, timestamp := s.cluster.Now(), s.readClusterTime()
+	for _, host := range s.cluster.Hosts {
+		host.Crash(simulation.CrashProcess)
+		s.runFor(time.Second)
+		s.restartHosts(host)
+		s.runFor(time.Second)
+	}
+	gain := s.readClusterTime().Sub(timestamp) - (s.cluster.Now() - startedAt)
+	requireBelow(s, "min_gain", 500*time.Millisecond, gain)
+	for _, host := range s.cluster.Hosts {
+		requireBelow(s, "unknown_gain", gain-host.GetNode().GetStepHistory().SumDurations(), 100*time.Millisecond)
+	}
 }
