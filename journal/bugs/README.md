@@ -264,8 +264,6 @@ The [design decisions](../README.md) have their own index.
 - [Slow syncs beside one wrong wall clock stepped cluster time](replication/slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md)
 - [One slewed clock shortened ages and retention periods](replication/slewed-clock-shortens-ages.md)
 - [One fast wall clock after crashes made a new rule expire rows early](replication/fast-wall-clock-hides-the-steps-of-crashes.md)
-- [Restored rows expired early if their rule was set after crashes of the source](backup/restored-rows-expire-early-after-crashes.md)
-- [After a clock correction, every restart suspended expiry](operations/restarts-suspend-expiry-after-a-clock-correction.md)
 - [Restarts took seconds after many crashes](replication/restarts-take-seconds-after-many-crashes.md)
 - [A failover at the onset of a slow link took seconds](replication/failover-at-the-onset-of-a-slow-link.md)
 - [Rows expired early if their rule was set after repeated crashes](replication/rows-expire-early-after-repeated-crashes.md)
@@ -488,6 +486,7 @@ The [design decisions](../README.md) have their own index.
 - [An interim response ended a slow upload](backup/interim-response-ends-a-slow-upload.md)
 - [A TLS session ticket ended a slow upload](backup/session-ticket-ends-a-slow-upload.md)
 - [A server error after a long upload was not repeated](backup/server-error-after-a-long-upload-is-final.md)
+- [Restored rows expired early if their rule was set after crashes of the source](backup/restored-rows-expire-early-after-crashes.md)
 
 ## Access control
 
@@ -548,6 +547,7 @@ The [design decisions](../README.md) have their own index.
 - [The upgrade keeps a replica that lacks rows](operations/upgrade-keeps-replica-without-rows.md)
 - [A skipped directory version made three intact nodes quarantine their stores](operations/version-skip-quarantines-three-intact-nodes.md)
 - [Commands that write ignored SIGTERM while their output was blocked](operations/write-command-ignores-signal-on-blocked-output.md)
+- [After a clock correction, every restart suspended expiry](operations/restarts-suspend-expiry-after-a-clock-correction.md)
 
 ## Testing and code structure
 

@@ -143,14 +143,16 @@ func TestCopyIsLimitedUnlessItRepairs(t *testing.T) {
 func TestFirstNodeOfAReturningZoneGetsNoOtherReplicas(t *testing.T) {
 	s := startScriptWith(t, quickRepair)
 	first, second := s.cluster.Hosts[2], s.cluster.Hosts[5]
-	version := first.GetNode().GetDirectory().Version
+	before := first.GetNode().GetDirectory()
 	crashHosts(first, second, s.observer)
 	s.runFor(2 * stepTimeout)
 	s.restartHosts(first)
 	s.runFor(time.Second)
 
 	s.healFaults()
-	requireEqual(s, "directory_version", first.GetNode().GetDirectory().Version, version)
+	// The ID of a replica has the version that listed it, so a change that was reverted shows too.
+	after := first.GetNode().GetDirectory()
+	requireEqual(s, "layout", fmt.Sprint(after.Nodes, after.Groups, after.Ranges), fmt.Sprint(before.Nodes, before.Groups, before.Ranges))
 }
 
 // The followers are still in the joint configuration, in which they need its vote.
