@@ -94,7 +94,7 @@ standard output. FILE appears only once it is complete.`,
 // lineEnd ends each line of an export.
 const lineEnd = "}\n"
 
-// lineEndWithholder delays the lineEnd of each write until the next one.
+// lineEndWithholder delays the lineEnd of each write until the next one, and ends no write to output with a whole line.
 type lineEndWithholder struct {
 	output    io.Writer
 	isPending bool
@@ -110,8 +110,26 @@ func (w *lineEndWithholder) Write(lines []byte) (int, error) {
 		text = append([]byte(lineEnd), text...)
 	}
 	w.isPending = true
-	_, err := w.output.Write(text)
-	return len(lines), err
+	for len(text) > 0 {
+		piece := cutInsideLine(text)
+		if _, err := w.output.Write(piece); err != nil {
+			return 0, err
+		}
+		text = text[len(piece):]
+	}
+	return len(lines), nil
+}
+
+// cutInsideLine returns a prefix of text that a pipe takes whole or not at all, and whose last line is invalid.
+func cutInsideLine(text []byte) []byte {
+	if len(text) <= maxPieceBytes {
+		return text
+	}
+	end := maxPieceBytes
+	for text[end] == '\n' || text[end-1] == '\n' {
+		end--
+	}
+	return text[:end]
 }
 
 // writeWholeStream leaves the last line of output invalid unless write succeeds, so that its reader notices a failure or a kill.
