@@ -29,7 +29,7 @@ func TestBatchIDNamesItsNodeRecordKeyAndDeadline(t *testing.T) {
 	requireEqual(t, "record key", string(id.RecordKey), "b")
 	requireEqual(t, "protocol", request.GetCommitBatch().Options.CommitProtocol, parakvv1.CommitProtocol_COMMIT_PROTOCOL_TWO_ROUND)
 	timeout := time.Duration(id.DeadlineMicroseconds-fakeClusterMicroseconds) * time.Microsecond
-	expected := parakvv1.DefaultRequestTimeout * 98 / 100
+	expected := parakvv1.DefaultRequestTimeout * 90 / 100
 	if slack := time.Since(start); (timeout - expected).Abs() > slack {
 		t.Fatalf("timeout=%v, expected %v within %v", timeout, expected, slack)
 	}

@@ -58,8 +58,8 @@ const (
 )
 
 // minClusterClockPercent is the slowest that cluster time advances, relative to a monotonic clock.
-// It runs 1% slow while it leads wall time.
-const minClusterClockPercent = 98
+// It runs 1% slow while it leads wall time, and a time daemon that corrects a clock changes its rate by up to 8.3%.
+const minClusterClockPercent = 90
 
 // GetMinClusterDuration returns the least cluster time that passes in duration. A deadline that far
 // ahead in cluster time has passed once duration has passed for the caller.

@@ -6,8 +6,8 @@ import type { CallLimits, NodeConnection } from "./node_connection";
 const identityLifetimeMilliseconds = 1000;
 const maxRecordKeyBytes = 4096;
 const headerBytes = 29;
-/** Cluster time runs slow while it leads wall time. The deadline in an ID must have passed at that of its call. */
-const minClusterClockRate = 0.98;
+/** Cluster time can run slow, and this clock fast. The deadline in an ID must have passed at that of its call. */
+const minClusterClockRate = 0.9;
 
 interface Identity {
   cluster: GetClusterResponse;
@@ -22,7 +22,9 @@ export class TransactionIdSource {
 
   async createId(key: Buffer, limits: CallLimits): Promise<Buffer> {
     let { identity } = this;
-    if (!identity || performance.now() - identity.receiveTime > identityLifetimeMilliseconds) {
+    const now = performance.now();
+    // The identity's age also shortens the deadline, which matters for a short timeout.
+    if (!identity || now - identity.receiveTime > Math.min(identityLifetimeMilliseconds, limits.deadline - now)) {
       const cluster = await this.node.getCluster(limits);
       identity = { cluster, receiveTime: performance.now() };
       this.identity = identity;

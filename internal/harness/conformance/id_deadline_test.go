@@ -25,8 +25,8 @@ func TestDeadlineOfAnIDPassesWithinTheTimeoutOnASlowClusterClock(t *testing.T) {
 		snapshot, err := getStub(e, e.cluster).OpenSnapshot(e.Context(), &parakvv1.OpenSnapshotRequest{})
 		checkNoError(e, err)
 		remaining := time.Duration(id.DeadlineMicroseconds-hlc.Timestamp(snapshot.ReadTimestamp).Microseconds()) * time.Microsecond
-		// One percent covers the rounding and the clients' estimates of cluster time.
-		if limit := parakvv1.GetMinClusterDuration(parakvv1.MaxTimeout) + parakvv1.MaxTimeout/100; remaining > limit {
+		// Cluster time runs 1% slow, and chrony makes the client's clock up to 1/12 fast.
+		if limit := parakvv1.MaxTimeout * 99 / 100 * 12 / 13; remaining > limit {
 			e.Fatalf("the deadline is remaining=%v ahead, expected at most %v", remaining, limit)
 		}
 	}})

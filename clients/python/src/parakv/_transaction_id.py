@@ -11,8 +11,8 @@ from parakv.v1.key_value_pb2 import GetClusterResponse
 
 _IDENTITY_LIFETIME_SECONDS = 1
 _MAX_RECORD_KEY_BYTES = 4096
-# Cluster time runs slow while it leads wall time. The deadline in an ID must have passed at that of its call.
-_MIN_CLUSTER_CLOCK_RATE = 0.98
+# Cluster time can run slow, and this clock fast. The deadline in an ID must have passed at that of its call.
+_MIN_CLUSTER_CLOCK_RATE = 0.9
 
 
 class TransactionIdSource:
@@ -25,7 +25,9 @@ class TransactionIdSource:
 
     def create_id(self, key: bytes, limits: CallLimits) -> bytes:
         identity = self._identity
-        if identity is None or time.monotonic() - identity[1] > _IDENTITY_LIFETIME_SECONDS:
+        now = time.monotonic()
+        # The identity's age also shortens the deadline, which matters for a short timeout.
+        if identity is None or now - identity[1] > min(_IDENTITY_LIFETIME_SECONDS, limits.deadline - now):
             identity = (self._get_cluster(limits), time.monotonic())
             self._identity = identity
         cluster, receive_time = identity
