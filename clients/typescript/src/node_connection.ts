@@ -1,4 +1,5 @@
 import { randomBytes } from "node:crypto";
+import { isIP } from "node:net";
 import { type ClientDuplexStream, type ClientUnaryCall, Client as GrpcClient, Metadata } from "@grpc/grpc-js";
 import { checkMessageSize, convertError, maxMessageBytes, TransportError } from "./errors";
 import { type GetClusterResponse, KeyValueService } from "./generated/parakv/v1/key_value";
@@ -26,6 +27,14 @@ const channelOptions = {
   // Otherwise a replacement would share the socket that it replaces.
   "grpc.use_local_subchannel_pool": 1,
 };
+/** The gRPC library would send an IP address as the TLS server name, which Node.js 26 refuses. */
+const ipChannelOptions = { ...channelOptions, "grpc.ssl_target_name_override": "parakv.invalid" };
+
+/** Returns the host of `HOST:PORT` or `[HOST]:PORT` if it is an IP address. */
+function parseIpAddress(address: string): string | undefined {
+  const host = /^\[?(.*?)\]?:\d+$/.exec(address)?.[1];
+  return host && isIP(host) ? host : undefined;
+}
 
 interface Method<Request, Response> {
   path: string;
@@ -113,7 +122,9 @@ export class NodeConnection {
     private readonly binding: ClusterBinding,
     private readonly openConnection: () => NodeConnection,
   ) {
-    this.channel = new GrpcClient(address, createCredentials((expiryTime) => (this.certificateExpiryTime = expiryTime)), channelOptions);
+    const ipAddress = parseIpAddress(address);
+    const credentials = createCredentials((expiryTime) => (this.certificateExpiryTime = expiryTime), ipAddress);
+    this.channel = new GrpcClient(address, credentials, ipAddress ? ipChannelOptions : channelOptions);
   }
 
   callUnary<Request, Response>(method: Method<Request, Response>, request: Request, limits: CallLimits): Promise<Response> {

@@ -1,3 +1,4 @@
+import type { Socket } from "node:net";
 import { checkServerIdentity, createSecureContext, type DetailedPeerCertificate } from "node:tls";
 import { type ChannelCredentials, credentials } from "@grpc/grpc-js";
 import { getCertificateId, parseRevokedIds } from "./revocation";
@@ -32,8 +33,35 @@ function checkRevocation(chain: DetailedPeerCertificate[], revokedIds: Set<strin
   return revoked && new Error(`the certificate with serial=${revoked.serialNumber} is revoked in ca.crl`);
 }
 
-/** Returns the credentials of one channel. Each accepted handshake passes the Date.now() at which its server's chain expires. */
-export type CredentialsFactory = (observeExpiry: (expiryTime: number) => void) => ChannelCredentials;
+/** The gRPC library closes only sockets whose handshake has ended, so the others would outlast their channel and keep the process alive. */
+function closeHandshakesWithChannel(channelCredentials: ChannelCredentials): ChannelCredentials {
+  const createConnector = channelCredentials._createSecureConnector.bind(channelCredentials);
+  channelCredentials._createSecureConnector = (...parameters) => {
+    const connector = createConnector(...parameters);
+    const pendingSockets = new Set<Socket>();
+    let isDestroyed = false;
+    return {
+      connect: (socket) => {
+        pendingSockets.add(socket);
+        const handshake = connector.connect(socket).finally(() => pendingSockets.delete(socket));
+        if (isDestroyed) socket.destroy();
+        return handshake;
+      },
+      destroy: () => {
+        isDestroyed = true;
+        for (const socket of pendingSockets) socket.destroy();
+        connector.destroy();
+      },
+      waitForReady: () => connector.waitForReady(),
+      getCallCredentials: () => connector.getCallCredentials(),
+    };
+  };
+  return channelCredentials;
+}
+
+/** Returns the credentials of one channel. Each accepted handshake passes the Date.now() at which its server's chain expires.
+ * The certificate must have ipAddress, if that is given, instead of the channel's server name. */
+export type CredentialsFactory = (observeExpiry: (expiryTime: number) => void, ipAddress?: string) => ChannelCredentials;
 
 /** Its credentials accept only a server with the role node and no revoked certificate. */
 export function createTlsFactory({ ca, certificate, key, revocationList }: TlsOptions): CredentialsFactory {
@@ -41,14 +69,16 @@ export function createTlsFactory({ ca, certificate, key, revocationList }: TlsOp
   const revokedIds = revocationList === undefined ? new Set<string>() : parseRevokedIds(revocationList.toString());
   // As for a node, a CA in ca may be an intermediate one.
   const context = createSecureContext({ ca, cert: certificate, key, allowPartialTrustChain: true });
-  return (observeExpiry) =>
-    credentials.createFromSecureContext(context, {
+  return (observeExpiry, ipAddress) => {
+    const channelCredentials = credentials.createFromSecureContext(context, {
       // This function replaces the check of the host name.
       checkServerIdentity: (host, peer) => {
         const chain = listChain(peer as DetailedPeerCertificate);
-        const error = checkServerIdentity(host, peer) ?? checkRole(chain[0]) ?? checkRevocation(chain, revokedIds);
+        const error = checkServerIdentity(ipAddress ?? host, peer) ?? checkRole(chain[0]) ?? checkRevocation(chain, revokedIds);
         if (!error) observeExpiry(Math.min(...chain.map((member) => Date.parse(member.valid_to))));
         return error;
       },
     });
+    return closeHandshakesWithChannel(channelCredentials);
+  };
 }

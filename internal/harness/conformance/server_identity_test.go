@@ -215,6 +215,10 @@ func (e environment) startServer(identity serverIdentity, timeout time.Duration)
 		if len(names) > 0 && hello.ServerName != identity.address {
 			return nil, fmt.Errorf("server_name=%q, expected %q", hello.ServerName, identity.address)
 		}
+		// Node.js 26 refuses to send that.
+		if e.subject.name == "typescript" && net.ParseIP(hello.ServerName) != nil {
+			return nil, fmt.Errorf("server_name=%q is an IP address", hello.ServerName)
+		}
 		handshakeIndex := handshakeCount.Add(1) - 1
 		if len(identity.turns) > 0 {
 			handshakeIndex = identity.turns[min(handshakeIndex, int64(len(identity.turns)-1))]
