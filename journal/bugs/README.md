@@ -403,6 +403,10 @@ The [design decisions](../README.md) have their own index.
 - [Python and TypeScript never committed a scan of a hot span](clients/python-and-typescript-retries-take-no-lock.md)
 - [Python committed twice after an error in a signal handler](clients/python-commits-twice-after-a-handler-error.md)
 - [A Python or TypeScript batch committed after its ambiguous error](clients/id-deadline-outlasts-the-timeout.md)
+- [After a slew of the client's clock, a commit landed after its ambiguous error](clients/slewed-clock-lets-a-commit-land-late.md)
+- [A call that spanned a node's start committed in another cluster](clients/call-during-a-start-escapes-the-cluster-check.md)
+- [TypeScript with TLS failed on Node.js 26, and leaked sockets](clients/typescript-tls-and-its-libraries.md)
+- [The Python and TypeScript guides let a duplicate look declined](clients/guides-omit-that-a-read-passes-a-failed-condition.md)
 - [Python reported an uncommitted transaction as committed](clients/empty-response-counts-as-a-result.md)
 - [Open transactions exhausted a proxy's streams](clients/open-transactions-exhaust-a-proxys-streams.md)
 - [A failed TypeScript constructor crashed its process later](clients/failed-typescript-constructor-crashes-later.md)

@@ -55,7 +55,7 @@ func (b *Backend) executeRequest(ctx context.Context, submission *node.Submissio
 	}
 	submission.Request.TimeoutMicroseconds = GetTimeoutMicroseconds(ctx)
 	submission.Request.IsBackground = slices.Contains(metadata.ValueFromIncomingContext(ctx, parakvv1.BackgroundMetadataKey), "true")
-	submission.RequestBytes, submission.Connection = submission.Request.SizeVT(), cmp.Or(b.clientActivities.findActivity(ctx), &getConnection(ctx).activity)
+	submission.RequestBytes, submission.Connection = submission.Request.SizeVT(), b.clientActivities.findActivity(ctx, &getConnection(ctx).activity)
 	caller := access.GetCaller(ctx)
 	submission.Client, submission.IsFromWriter = identifyClient(ctx), caller.Role >= certs.RoleWriter
 	if submission.Rejection == nil {

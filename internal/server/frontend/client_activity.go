@@ -13,38 +13,47 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
-// clientActivities lets the connections of one client share their activity, so that all transactions of a silent client
+// clientActivities groups the connections of one client, so that all its transactions on silent connections
 // share one blocking limit. An entry lasts while a request or a transaction refers to it. Any goroutine may use it.
 type clientActivities struct {
-	// pointerByID has values of the type weak.Pointer[clientActivity].
-	pointerByID sync.Map
+	connections weakMap[activityKey, coordinator.Connection]
+	groups      weakMap[string, coordinator.ConnectionGroup]
 }
 
-type clientActivity struct {
-	connection coordinator.Connection
+// activityKey has both parts, because one connection of a gRPC proxy carries the calls of many clients.
+type activityKey struct {
 	id         string
+	connection *coordinator.Connection
 }
 
-// findActivity returns the activity of the client that the call's metadata names, or nil without a valid ID.
-func (c *clientActivities) findActivity(ctx context.Context) *coordinator.Connection {
+// findActivity returns the activity on connection of the client that the call's metadata names, or connection without a valid ID.
+func (c *clientActivities) findActivity(ctx context.Context, connection *coordinator.Connection) *coordinator.Connection {
 	ids := metadata.ValueFromIncomingContext(ctx, parakvv1.ClientIDMetadataKey)
 	if len(ids) != 1 || len(ids[0]) != parakvv1.ClientIDLength {
-		return nil
+		return connection
 	}
+	id := strings.Clone(ids[0])
+	return c.connections.loadOrCreate(activityKey{id, connection}, func() *coordinator.Connection {
+		return &coordinator.Connection{Group: c.groups.loadOrCreate(id, func() *coordinator.ConnectionGroup { return &coordinator.ConnectionGroup{} })}
+	})
+}
+
+// weakMap keeps an entry while something else refers to its value.
+type weakMap[K comparable, V any] struct{ pointerByKey sync.Map }
+
+func (m *weakMap[K, V]) loadOrCreate(key K, create func() *V) *V {
 	for {
-		stored, found := c.pointerByID.Load(ids[0])
-		if found {
-			if activity := stored.(weak.Pointer[clientActivity]).Value(); activity != nil {
-				return &activity.connection
+		if stored, found := m.pointerByKey.Load(key); found {
+			if value := stored.(weak.Pointer[V]).Value(); value != nil {
+				return value
 			}
-			c.pointerByID.CompareAndDelete(ids[0], stored)
+			m.pointerByKey.CompareAndDelete(key, stored)
 		}
-		activity := &clientActivity{id: strings.Clone(ids[0])}
-		pointer := weak.Make(activity)
-		_, hasOther := c.pointerByID.LoadOrStore(activity.id, pointer)
-		if !hasOther {
-			runtime.AddCleanup(activity, func(id string) { c.pointerByID.CompareAndDelete(id, pointer) }, activity.id)
-			return &activity.connection
+		value := create()
+		pointer := weak.Make(value)
+		if _, hasOther := m.pointerByKey.LoadOrStore(key, pointer); !hasOther {
+			runtime.AddCleanup(value, func(key K) { m.pointerByKey.CompareAndDelete(key, pointer) }, key)
+			return value
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
 func TestCallsWithOneClientIDShareTheirActivityWhileItIsInUse(t *testing.T) {
@@ -17,17 +18,21 @@ func TestCallsWithOneClientIDShareTheirActivityWhileItIsInUse(t *testing.T) {
 	}
 	firstID, secondID := strings.Repeat("1", parakvv1.ClientIDLength), strings.Repeat("2", parakvv1.ClientIDLength)
 	var activities clientActivities
-	first := activities.findActivity(makeContext(firstID))
-	if second := activities.findActivity(makeContext(secondID)); first == nil || second == nil || first == second {
+	var connection, otherConnection coordinator.Connection
+	first := activities.findActivity(makeContext(firstID), &connection)
+	if second := activities.findActivity(makeContext(secondID), &connection); first == second || first.Group == second.Group {
 		t.Fatalf("two clients have the activities %p and %p, expected distinct ones", first, second)
 	}
-	for isStored := true; isStored; _, isStored = activities.pointerByID.Load(secondID) {
+	for isStored := true; isStored; _, isStored = activities.groups.pointerByKey.Load(secondID) {
 		runtime.GC()
 	}
-	if again := activities.findActivity(makeContext(firstID)); again != first {
+	if again := activities.findActivity(makeContext(firstID), &connection); again != first {
 		t.Errorf("a later call has activity=%p, expected %p", again, first)
 	}
-	if activities.findActivity(t.Context()) != nil || activities.findActivity(makeContext(firstID+"1")) != nil {
+	if other := activities.findActivity(makeContext(firstID), &otherConnection); other == first || other.Group != first.Group {
+		t.Errorf("another connection has activity=%p group=%p, expected its own activity with group=%p", other, other.Group, first.Group)
+	}
+	if activities.findActivity(t.Context(), &connection) != &connection || activities.findActivity(makeContext(firstID+"1"), &connection) != &connection {
 		t.Error("a call without a valid ID has a shared activity")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -71,10 +72,13 @@ func (f *Frontend) startCall(ctx context.Context, call *tap.Info) (context.Conte
 	}
 	ctx, err := admitCall(ctx, call)
 	if err == nil {
-		err = f.checkClusterID(call.Header.Get(parakvv1.ClusterIDMetadataKey))
+		err = f.checkClusterID(call.FullMethodName, call.Header.Get(parakvv1.ClusterIDMetadataKey))
 	}
 	if err != nil {
 		return ctx, err
+	}
+	if b, err := f.GetBackend(); err == nil {
+		b.node.RecordContact(b.clientActivities.findActivity(ctx, &connection.activity))
 	}
 	isCounted, err := f.shedder.startCall(poller.ReadClock(), call.FullMethodName, f.getAdmissionState())
 	if err != nil {
@@ -105,13 +109,20 @@ func (f *Frontend) getAdmissionState() node.AdmissionState {
 	return b.node.GetAdmissionState()
 }
 
-// checkClusterID takes the values of parakvv1.ClusterIDMetadataKey. Before the node runs, the handlers reject calls themselves.
-func (f *Frontend) checkClusterID(expectedIDs []string) error {
+// checkClusterID takes the values of parakvv1.ClusterIDMetadataKey. Before the node runs, it admits only calls for the node's state,
+// because a call's first message could arrive once the node has joined another cluster.
+func (f *Frontend) checkClusterID(method string, expectedIDs []string) error {
 	for _, expectedID := range expectedIDs {
-		if b, err := f.GetBackend(); err == nil {
-			if clusterID := parakvv1.FormatClusterID(b.node.GetDirectory().ClusterID); clusterID != expectedID {
-				return status.Errorf(codes.Unavailable, "the node is in cluster_id=%s, expected cluster_id=%.16s", clusterID, expectedID)
+		b, err := f.GetBackend()
+		if err != nil {
+			if method == healthv1.Health_Check_FullMethodName || method == healthv1.Health_Watch_FullMethodName || method == parakvv1.Admin_GetNodeStatus_FullMethodName {
+				return nil
 			}
+			// The code is indefinite, because a proxy may have sent the same commit to another node.
+			return status.Error(codes.Unavailable, status.Convert(err).Message())
+		}
+		if clusterID := parakvv1.FormatClusterID(b.node.GetDirectory().ClusterID); clusterID != expectedID {
+			return status.Errorf(codes.Unavailable, "the node is in cluster_id=%s, expected cluster_id=%.16s", clusterID, expectedID)
 		}
 	}
 	return nil

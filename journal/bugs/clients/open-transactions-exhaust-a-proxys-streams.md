@@ -33,3 +33,19 @@ With TLS behind HAProxy in TCP mode, while one node was paused and another kille
 **Test.** `TestCallsWithOneClientIDShareTheirActivityWhileItIsInUse` covers the node's records, and `TestOpenTransactionsExceedTheStreamLimitOfAProxy` requires one ID on all connections. Only the script pauses such a client.
 
 **Cost.** One more header and a map lookup per call. Earlier nodes ignore the header, so the symptom remains until they are upgraded.
+
+## A regression of the client ID
+
+**Found by** a model that wrote none of the code, testing the clients. v0.2.1 has it.
+
+**Symptom.** One of a client's two TCP balancers hung. Its transactions behind that balancer got a key in turn, and blocked it for seconds.
+
+**Cause.** All connections of an ID shared one record, so requests through the other balancer cleared the mark of the dead connections.
+
+**Fix.** Each connection has its own record again. Those of an ID share only the time at which a transaction last reached a limit. A connection without any call since then, not even a probe, counts as marked.
+
+**Failed first.** A connection that is silent if it or its whole client is: each dead connection used a limit of its own, 5.2 and 7.0 s for 400 transactions.
+
+**Result.** The finder's script passes, with 1.2 s for 160 transactions, and 3.1 and 4.0 s for 400. Each node judges for itself, and the balancer spreads those over three. A paused client with 1,500 blocks for 1.1 s.
+
+**Test.** `TestLimitOnOneConnectionMarksThoseOfItsClientWithoutContact` covers the rule. Only the script hangs a balancer.
