@@ -35,3 +35,12 @@ Up to four scripts shared those cores. Those that measure an overload ran alone.
 
 300 locking transactions per second on one key exceed what its lock serves, and the excess gets `OVERLOADED`. The fault left about 100 commits/s.
 v0.2.1 served 168 to 198/s in six runs, and v0.1.1 175 to 203/s in five. A seventh run of v0.2.1 served 133/s, which was not traced.
+
+### After most later fixes
+
+93 of the scripts ran again at 08c0e78d, five at a time with a load average near 100 on 32 cores. That omits the overloads, and one script that needs 3 GB of disk.
+90 passed. The other three failed before their check, and passed with fewer scripts beside them:
+
+- An interrupted backup printed nothing. `timeout` sends SIGINT twice, and a second signal ends the command at once, which is the likely cause.
+- A script chose tables to damage by their parity files, and one of those had no table after the node's stop.
+- The copy for waiting batches needed over 800 ms to send them, so the holder met the blocking limit.
