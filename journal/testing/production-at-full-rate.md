@@ -39,6 +39,37 @@ The checks after the load had taken 9 minutes when the run was stopped, so the r
 From the first half to the second, the peaks went from 12.5 to 15.9 GB of disk, from 15.8 to 18.4 GB of memory, and from 2.3 to 3.9 GB of backup. That is within the scenario's limits.
 The statement entries never expire, which explains growth on disk. The memory was still rising at the end, and the cause is not traced.
 
+## 20,000/s on 32 cores
+
+**The scenario also saturates 32 cores, and fails there.** One run each:
+
+| Commit | Machine, duration | Result |
+|---|---|---|
+| c28a5b41 | Shared with other work, 20 min | 144 recorded requests timed out, the first at 7 s. The feed fell behind its retention, which ended the backup. The run ended after 10 minutes, because a returning zone had not caught up within 2 |
+| c28a5b41 | Its own, with up to 3 stolen cores, 6 min | 174 timed out, the first at 13 s. It ended in the same way, after 4 minutes |
+| 17f167f2 | The same, without steal, 2 min | 84,218 of the benchmark's requests failed, with a p99 of 2.7 s. An audit outlasted the retention |
+
+No run had a wrong answer, and the replicas agreed. On the machine of their own, both builds kept 65 to 85% of the cores busy, and waited for the disk in another 3 to 12%.
+They read 0.5 to 1 GB/s, because the scenario keeps the tables out of the page cache. The durations differ, so these runs do not compare the builds.
+
+At 8,000/s, the nodes took 7.3 cores, the generator 1.6 and the standby 0.8. Their profile has no single large item: 64% is in the event loops, and merges, the feed and verification have 5 to 6% each.
+No fix was tried. An earlier run of 17f167f2 had passed 5 minutes, so the rate is at the limit of such a machine.
+
+### The rising memory
+
+The sums over the nine nodes in the first of these runs, in GB, with a `--memory-bytes` of 7.5 GB each:
+
+| Minute | Resident | Go's runtime | Outside it | Of that, the key filters |
+|--:|--:|--:|--:|--:|
+| 2.5 | 17.3 | 8.6 | 8.8 | 0.15 |
+| 3.5 | 19.8 | 8.9 | 10.9 | 0.20 |
+| 6 | 22.8 | 10.2 | 12.6 | 0.36 |
+| 7.5 | 23.1 | 9.7 | 13.4 | 0.46 |
+| 9 | 21.3 | 9.0 | 12.3 | 0.46 |
+
+The heap is flat, and the rise is outside it, where the block caches, the write buffers and the filters are. Those [grow with the data up to their limits](../../docs/design/storage.md#memory), which add up to over 30 GB here.
+The nodes export no size of their block caches, so their share is inferred.
+
 ## Changes
 
 An audit that outlasts the retention is now a violation instead of the end of the run. The restore runs also if the standby has failed, and reuses its disk space.

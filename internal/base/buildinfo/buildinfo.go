@@ -11,7 +11,7 @@ import (
 )
 
 // Release is the number of the latest release in CHANGELOG.md.
-const Release = "v0.2.1"
+const Release = "v0.2.2"
 
 const shortRevisionLength = 7
 
