@@ -13,11 +13,11 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/transaction/coordinator"
 )
 
-// clientActivities groups the connections of one client, so that all its transactions on silent connections
+// clientActivities lets the connections of one client share their activity, so that all transactions of a silent client
 // share one blocking limit. An entry lasts while a request or a transaction refers to it. Any goroutine may use it.
 type clientActivities struct {
 	connections weakMap[activityKey, coordinator.Connection]
-	groups      weakMap[string, coordinator.ConnectionGroup]
+	clients     weakMap[string, coordinator.Connection]
 }
 
 // activityKey has both parts, because one connection of a gRPC proxy carries the calls of many clients.
@@ -34,7 +34,7 @@ func (c *clientActivities) findActivity(ctx context.Context, connection *coordin
 	}
 	id := strings.Clone(ids[0])
 	return c.connections.loadOrCreate(activityKey{id, connection}, func() *coordinator.Connection {
-		return &coordinator.Connection{Group: c.groups.loadOrCreate(id, func() *coordinator.ConnectionGroup { return &coordinator.ConnectionGroup{} })}
+		return &coordinator.Connection{Shared: c.clients.loadOrCreate(id, func() *coordinator.Connection { return &coordinator.Connection{} })}
 	})
 }
 

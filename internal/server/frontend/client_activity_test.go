@@ -20,17 +20,17 @@ func TestCallsWithOneClientIDShareTheirActivityWhileItIsInUse(t *testing.T) {
 	var activities clientActivities
 	var connection, otherConnection coordinator.Connection
 	first := activities.findActivity(makeContext(firstID), &connection)
-	if second := activities.findActivity(makeContext(secondID), &connection); first == second || first.Group == second.Group {
+	if second := activities.findActivity(makeContext(secondID), &connection); first == second || first.Shared == second.Shared {
 		t.Fatalf("two clients have the activities %p and %p, expected distinct ones", first, second)
 	}
-	for isStored := true; isStored; _, isStored = activities.groups.pointerByKey.Load(secondID) {
+	for isStored := true; isStored; _, isStored = activities.clients.pointerByKey.Load(secondID) {
 		runtime.GC()
 	}
 	if again := activities.findActivity(makeContext(firstID), &connection); again != first {
 		t.Errorf("a later call has activity=%p, expected %p", again, first)
 	}
-	if other := activities.findActivity(makeContext(firstID), &otherConnection); other == first || other.Group != first.Group {
-		t.Errorf("another connection has activity=%p group=%p, expected its own activity with group=%p", other, other.Group, first.Group)
+	if other := activities.findActivity(makeContext(firstID), &otherConnection); other == first || other.Shared != first.Shared {
+		t.Errorf("another connection has activity=%p shared=%p, expected its own activity with shared=%p", other, other.Shared, first.Shared)
 	}
 	if activities.findActivity(t.Context(), &connection) != &connection || activities.findActivity(makeContext(firstID+"1"), &connection) != &connection {
 		t.Error("a call without a valid ID has a shared activity")

@@ -106,7 +106,7 @@ func (t *transaction) abortAtLimit(failure *parakvv1.Error) {
 	for _, group := range t.blocking.blockedGroups {
 		t.sendLimitStatus(group, wire.LimitReached)
 	}
-	t.connection.markGroup(t.context.Now)
+	t.connection.recordLimit(t.context.Now)
 	t.blocking.abortCount++
 	t.abort(failure)
 }

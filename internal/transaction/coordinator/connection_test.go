@@ -5,25 +5,26 @@ import (
 	"time"
 )
 
-func TestLimitOnOneConnectionMarksThoseOfItsClientWithoutContact(t *testing.T) {
-	var group ConnectionGroup
-	holder, dead, probing := &Connection{Group: &group}, &Connection{Group: &group}, &Connection{Group: &group}
-	for _, connection := range []*Connection{holder, dead, probing} {
-		connection.RecordActivity(time.Second)
-	}
-	dead.RecordContact(2 * time.Second)
-	if dead.isMarkedSilent() {
-		t.Fatal("a connection is marked before any limit")
-	}
+func TestRequestOfAClientUnmarksAllItsConnectionsButOneWithoutContact(t *testing.T) {
+	var shared Connection
+	// Behind nginx, each waiting call has a connection of its own, which no probe reaches.
+	holder, waiter, other := &Connection{Shared: &shared}, &Connection{Shared: &shared}, &Connection{Shared: &shared}
+	holder.RecordActivity(time.Second)
+	waiter.RecordActivity(2 * time.Second)
 	holder.markSilent()
-	holder.markGroup(3 * time.Second)
-	holder.RecordContact(4 * time.Second)
-	probing.RecordContact(4 * time.Second)
-	if probing.isMarkedSilent() || !holder.isMarkedSilent() {
-		t.Errorf("after a probe, is_marked=%v for another connection and %v for the holder's, expected only the holder's", probing.isMarkedSilent(), holder.isMarkedSilent())
+	holder.recordLimit(3 * time.Second)
+	if !waiter.isMarkedSilent() {
+		t.Error("the limit has not marked another connection of a silent client")
 	}
-	probing.RecordActivity(5 * time.Second)
-	if start := dead.getSilenceStart(); !dead.isMarkedSilent() || start != 2*time.Second {
-		t.Errorf("after a request on another connection, the dead one has is_marked=%v since %v, expected a mark since its last contact", dead.isMarkedSilent(), start)
+	other.RecordActivity(4 * time.Second)
+	if waiter.isMarkedSilent() {
+		t.Error("a request of the client has not unmarked the connection of a waiting call")
+	}
+	if start := holder.getSilenceStart(); !holder.isMarkedSilent() || start != time.Second {
+		t.Errorf("the holder's connection has is_marked=%v since %v, expected a mark since its last contact", holder.isMarkedSilent(), start)
+	}
+	holder.RecordContact(5 * time.Second)
+	if holder.isMarkedSilent() {
+		t.Error("a probe has not unmarked the holder's connection")
 	}
 }

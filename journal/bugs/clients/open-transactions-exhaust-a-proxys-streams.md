@@ -42,10 +42,11 @@ With TLS behind HAProxy in TCP mode, while one node was paused and another kille
 
 **Cause.** All connections of an ID shared one record, so requests through the other balancer cleared the mark of the dead connections.
 
-**Fix.** Each connection has its own record again. Those of an ID share only the time at which a transaction last reached a limit. A connection without any call since then, not even a probe, counts as marked.
+**Fix.** The shared record stays. A connection whose transaction has reached a limit also counts as silent by itself, until any call, such as a probe, arrives on it.
 
-**Failed first.** A connection that is silent if it or its whole client is: each dead connection used a limit of its own, 5.2 and 7.0 s for 400 transactions.
+**Failed first** (212195ec). A limit marked every connection of the ID until its next call. A model that wrote none of the code found that nginx uses one connection per call,
+so one slow transaction aborted 56 to 166 unrelated ones of a live client, some with `LIMIT_EXCEEDED`.
 
-**Result.** The finder's script passes, with 1.2 s for 160 transactions, and 3.1 and 4.0 s for 400. Each node judges for itself, and the balancer spreads those over three. A paused client with 1,500 blocks for 1.1 s.
+**Result and limit.** Both finders' scripts pass. Each dead connection still uses one limit, so a key is blocked for about a second per 90 transactions instead of 50 ms for each.
 
-**Test.** `TestLimitOnOneConnectionMarksThoseOfItsClientWithoutContact` covers the rule. Only the script hangs a balancer.
+**Test.** `TestRequestOfAClientUnmarksAllItsConnectionsButOneWithoutContact` covers the rule. Only the scripts use real balancers.
