@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/server/access"
@@ -65,17 +66,22 @@ func (s *bulkService) HoldHistory(ctx context.Context, request *parakvv1.HoldHis
 	})
 }
 
-func (s *bulkService) GetRestore(ctx context.Context, _ *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
+func (s *bulkService) GetRestore(ctx context.Context, request *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
 	d, err := s.server.getDriver()
 	if err != nil {
 		return nil, err
 	}
-	if failure, err := frontend.WaitForCallback(ctx, d.backend, d.node.RefreshDirectory); err != nil {
-		return nil, err
-	} else if failure != nil {
-		return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", failure))
-	}
 	current := d.node.GetDirectory()
+	// Only v0.1.1 ignores an abandonment, and a directory whose version excludes that release has all that precede the finalization.
+	isCacheSufficient := current.ActiveVersion.HasGate(clusterversion.HistoryTimes) && !current.HasUndatedAbandonment()
+	if !request.GetAllowsCachedDirectory() || !isCacheSufficient {
+		if failure, err := frontend.WaitForCallback(ctx, d.backend, d.node.RefreshDirectory); err != nil {
+			return nil, err
+		} else if failure != nil {
+			return nil, frontend.ConvertError(parakvv1.NewError(parakvv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%v", failure))
+		}
+		current = d.node.GetDirectory()
+	}
 	// The step is complete only through an earlier reading of the clock.
 	clusterTime := d.node.ReadClusterTime()
 	lastRuleChange, previousRuleChange := current.GetRuleChangeTimes()

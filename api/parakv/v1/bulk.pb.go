@@ -282,9 +282,12 @@ func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetRestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node may respond without the system group, if its cached directory has the time of every abandonment
+	// that a leaseholder can have ignored. Nodes of v0.2.1 and earlier releases ignore it.
+	AllowsCachedDirectory bool `protobuf:"varint,1,opt,name=allows_cached_directory,json=allowsCachedDirectory,proto3" json:"allows_cached_directory,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetRestoreRequest) Reset() {
@@ -315,6 +318,13 @@ func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetRestoreRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreRequest) Descriptor() ([]byte, []int) {
 	return file_parakv_v1_bulk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetRestoreRequest) GetAllowsCachedDirectory() bool {
+	if x != nil {
+		return x.AllowsCachedDirectory
+	}
+	return false
 }
 
 type GetRestoreResponse struct {
@@ -934,8 +944,9 @@ const file_parakv_v1_bulk_proto_rawDesc = "" +
 	"\x0eread_timestamp\x18\x02 \x01(\x04R\rreadTimestamp\x123\n" +
 	"\x15duration_microseconds\x18\x03 \x01(\x04R\x14durationMicroseconds\x12<\n" +
 	"\x1aobserved_directory_version\x18\x04 \x01(\x04R\x18observedDirectoryVersion\"\x15\n" +
-	"\x13HoldHistoryResponse\"\x13\n" +
-	"\x11GetRestoreRequest\"\x97\x06\n" +
+	"\x13HoldHistoryResponse\"K\n" +
+	"\x11GetRestoreRequest\x126\n" +
+	"\x17allows_cached_directory\x18\x01 \x01(\bR\x15allowsCachedDirectory\"\x97\x06\n" +
 	"\x12GetRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12(\n" +

@@ -14,7 +14,16 @@ import (
 // CheckNoAbandonment follows the last read at timestamp. A leaseholder refuses a read from before an
 // abandonment, but not one of v0.1.1 or earlier.
 func (c *Cluster) CheckNoAbandonment(ctx context.Context, timestamp client.Timestamp) error {
-	state, err := c.GetStateWithAbandonments(ctx)
+	var err error
+	state := c.findStateOfLaterRelease(ctx, &parakvv1.GetRestoreRequest{})
+	if state == nil {
+		// A cached directory can only pass the check, because it may lack the record that lowers the node's time of an abandonment.
+		cached := c.findStateOfLaterRelease(ctx, &parakvv1.GetRestoreRequest{AllowsCachedDirectory: true})
+		if cached != nil && uint64(timestamp) >= cached.AbandonmentTimestamp {
+			return nil
+		}
+		state, err = c.waitForStateWithAbandonments(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("check that no node was abandoned after snapshot_timestamp=%d: %w", timestamp, err)
 	}
@@ -26,19 +35,24 @@ func (c *Cluster) CheckNoAbandonment(ctx context.Context, timestamp client.Times
 
 // GetStateWithAbandonments is GetRestoreState from a node that reports abandonments, or nil if only nodes of v0.1.1 respond.
 func (c *Cluster) GetStateWithAbandonments(ctx context.Context) (*parakvv1.GetRestoreResponse, error) {
-	if state := c.findStateOfLaterRelease(ctx); state != nil {
+	if state := c.findStateOfLaterRelease(ctx, &parakvv1.GetRestoreRequest{}); state != nil {
 		return state, nil
 	}
-	// Either all nodes run v0.1.1, or the system group is unavailable. This call waits for the latter.
+	return c.waitForStateWithAbandonments(ctx)
+}
+
+// waitForStateWithAbandonments follows a failed findStateOfLaterRelease. Either all nodes run v0.1.1,
+// or the system group is unavailable. It waits for the latter.
+func (c *Cluster) waitForStateWithAbandonments(ctx context.Context) (*parakvv1.GetRestoreResponse, error) {
 	state, err := c.GetRestoreState(ctx)
 	if err == nil && state.ClusterTime == 0 {
-		state = c.findStateOfLaterRelease(ctx)
+		state = c.findStateOfLaterRelease(ctx, &parakvv1.GetRestoreRequest{})
 	}
 	return state, err
 }
 
 // findStateOfLaterRelease returns the state of the first node that responds and runs a release after v0.1.1, or nil.
-func (c *Cluster) findStateOfLaterRelease(ctx context.Context) *parakvv1.GetRestoreResponse {
+func (c *Cluster) findStateOfLaterRelease(ctx context.Context, request *parakvv1.GetRestoreRequest) *parakvv1.GetRestoreResponse {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := c.listAddresses()
@@ -47,7 +61,7 @@ func (c *Cluster) findStateOfLaterRelease(ctx context.Context) *parakvv1.GetRest
 	for _, address := range addresses {
 		group.Go(func() {
 			_ = c.callNode(ctx, nodeTimeout, address, func(ctx context.Context, connection *grpc.ClientConn) error {
-				state, err := parakvv1.NewBulkClient(connection).GetRestore(ctx, &parakvv1.GetRestoreRequest{})
+				state, err := parakvv1.NewBulkClient(connection).GetRestore(ctx, request)
 				if state.GetClusterTime() != 0 {
 					states <- state
 					cancel()

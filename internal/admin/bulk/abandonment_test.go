@@ -15,7 +15,10 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/client"
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+	"github.com/lemonfield-pay/parakv/internal/server"
+	"github.com/lemonfield-pay/parakv/internal/server/servertest"
 )
 
 type fixedStateNode struct {
@@ -23,8 +26,9 @@ type fixedStateNode struct {
 	state *parakvv1.GetRestoreResponse
 }
 
-func (n fixedStateNode) GetRestore(context.Context, *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
-	if n.state == nil {
+// GetRestore treats a state with a DirectoryVersion as cached.
+func (n fixedStateNode) GetRestore(_ context.Context, request *parakvv1.GetRestoreRequest) (*parakvv1.GetRestoreResponse, error) {
+	if n.state == nil || (n.state.DirectoryVersion != 0 && !request.AllowsCachedDirectory) {
 		return nil, status.Error(codes.Unavailable, "the system group is unavailable")
 	}
 	return n.state, nil
@@ -37,10 +41,10 @@ func startFixedStateNodes(t *testing.T, states ...*parakvv1.GetRestoreResponse) 
 	for _, state := range states {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		testcheck.RequireNoError(t, err)
-		server := grpc.NewServer()
-		parakvv1.RegisterBulkServer(server, fixedStateNode{state: state})
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
+		grpcServer := grpc.NewServer()
+		parakvv1.RegisterBulkServer(grpcServer, fixedStateNode{state: state})
+		go func() { _ = grpcServer.Serve(listener) }()
+		t.Cleanup(grpcServer.Stop)
 		cluster.addresses = append(cluster.addresses, listener.Addr().String())
 	}
 	return cluster
@@ -63,4 +67,33 @@ func TestAbandonmentIsFoundBehindANodeOfAnEarlierRelease(t *testing.T) {
 	if err := cluster.FinishRestore(t.Context(), 1, 0, 0); err == nil || !strings.Contains(err.Error(), "was abandoned") {
 		t.Errorf("error=%v, expected a refusal to open the cluster", err)
 	}
+}
+
+func TestCachedAbandonmentTimeNeitherPassesNorEndsAnEarlierSnapshot(t *testing.T) {
+	cluster := startFixedStateNodes(t, &parakvv1.GetRestoreResponse{DirectoryVersion: 1, ClusterTime: 30, AbandonmentTimestamp: 20})
+	cluster.Client.RequestTimeout = retryInterval
+	if err := cluster.CheckNoAbandonment(t.Context(), 10); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("error=%v, expected ErrUnavailable", err)
+	}
+	testcheck.RequireNoError(t, cluster.CheckNoAbandonment(t.Context(), 25))
+}
+
+// checkAfterLossOfSystemGroup returns the result of CheckNoAbandonment in a cluster at version that has one node left.
+func checkAfterLossOfSystemGroup(t *testing.T, version clusterversion.Version) error {
+	t.Parallel()
+	nodes := servertest.StartCluster(t, servertest.Options{Configure: func(_ int, config *server.Config) { config.InitialVersion = version }})
+	cluster := &Cluster{Config: Config{Pool: &adminclient.Pool{}, Client: client.Config{RequestTimeout: time.Minute}}, addresses: nodes.Endpoints[:1]}
+	defer cluster.Pool.Close()
+	state, err := cluster.GetRestoreState(t.Context())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, errors.Join(nodes.StopNode(1), nodes.StopNode(2)))
+	cluster.Client.RequestTimeout = time.Second
+	for err == nil { // The remaining node may still hold the lease.
+		_, err = cluster.GetRestoreState(t.Context())
+	}
+	return cluster.CheckNoAbandonment(t.Context(), client.Timestamp(state.ClusterTime))
+}
+
+func TestAbandonmentCheckNeedsNoSystemGroupAtTheLatestVersion(t *testing.T) {
+	testcheck.RequireNoError(t, checkAfterLossOfSystemGroup(t, clusterversion.Latest))
 }
