@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
-	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
@@ -15,7 +13,6 @@ import (
 
 // abandonmentPrefix precedes the ID of each abandoned node in the store's metadata. The
 // directory records them only later, because the system group may be waiting too.
-// The value is empty, or has liveness.Tracker.GetAbandonmentTime in 8 bytes.
 const abandonmentPrefix = "node/abandoned/"
 
 // ErrAbandoned reports that the cluster rejects the node. Its data directory may hold
@@ -97,12 +94,7 @@ func (c *controlLoop) checkAbandonedNodeID(id kv.NodeID) error {
 
 func (c *controlLoop) storeAbandonment(id kv.NodeID, done func()) {
 	c.context.Logger.Warn("an operator has abandoned a node; it is rejected, and commits that only it holds are lost", "abandoned_node_id", id)
-	var value []byte
-	// At an earlier version, the feeds of v0.1.1 could pass this time before the next run of this release.
-	if c.context.Directory.ActiveVersion.HasGate(clusterversion.HistoryTimes) {
-		value = binary.BigEndian.AppendUint64(nil, uint64(c.node.liveness.GetAbandonmentTime(id)))
-	}
-	c.session.PutMetadata(binary.BigEndian.AppendUint32([]byte(abandonmentPrefix), uint32(id)), value)
+	c.session.PutMetadata(binary.BigEndian.AppendUint32([]byte(abandonmentPrefix), uint32(id)), nil)
 	c.session.Commit()
 	c.taskLoop.RunDiskTask(c.node.config.Store.Flush, func() {
 		c.node.liveness.ConfirmAbandonment(id)
@@ -123,11 +115,8 @@ func (n *Node) PersistAbandonmentTime(done func(struct{})) {
 }
 
 func (n *Node) restoreAbandonments() error {
-	return n.config.Store.ScanMetadata([]byte(abandonmentPrefix), func(key, value []byte) error {
+	return n.config.Store.ScanMetadata([]byte(abandonmentPrefix), func(key, _ []byte) error {
 		id := kv.NodeID(binary.BigEndian.Uint32(key[len(abandonmentPrefix):]))
-		if len(value) == 8 {
-			n.liveness.RestoreAbandonmentTime(id, hlc.Timestamp(binary.BigEndian.Uint64(value)))
-		}
 		n.addAbandonment(id)
 		n.liveness.ConfirmAbandonment(id)
 		return nil

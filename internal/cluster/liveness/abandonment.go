@@ -30,8 +30,7 @@ type abandonment struct {
 	isAbandonmentDurable atomic.Bool
 	preparedUntil        time.Duration // control loop only
 	// abandonedAt is when this run had first both learned of the abandonment and set its clock. Control loop only.
-	// It is at most restoredAt, which is zero or the abandonedAt of an earlier run.
-	abandonedAt, restoredAt hlc.Timestamp
+	abandonedAt hlc.Timestamp
 	// isAcceptanceRequested is set once RequestAcceptance has returned true for the peer.
 	isAcceptanceRequested atomic.Bool
 }
@@ -82,25 +81,13 @@ func (t *Tracker) GetAbandonmentHorizon() hlc.Timestamp {
 	return hlc.Timestamp(t.abandonmentHorizon.Load())
 }
 
-// GetAbandonmentTime returns when this node learned of the abandonment of node. It is zero if the clock
-// is not set yet, and may be zero once the directory has a time.
-func (t *Tracker) GetAbandonmentTime(node kv.NodeID) hlc.Timestamp {
-	return t.getOrCreatePeer(node).abandonedAt
-}
-
-// RestoreAbandonmentTime takes the GetAbandonmentTime of an earlier run. It precedes AddAbandonment.
-func (t *Tracker) RestoreAbandonmentTime(node kv.NodeID, abandonedAt hlc.Timestamp) {
-	t.getOrCreatePeer(node).restoredAt = abandonedAt
-}
-
 // updateAbandonmentHorizon requires a clock that is set.
 func (t *Tracker) updateAbandonmentHorizon() {
 	horizon := t.directory.GetAbandonmentTime()
 	for _, node := range slices.Concat(t.abandonedNodes, t.directory.ListAbandonedNodes()) {
 		if !t.directory.HasAbandonmentTime(node) {
 			p := t.getOrCreatePeer(node)
-			now := t.config.Clock.Peek()
-			p.abandonedAt = cmp.Or(p.abandonedAt, min(p.restoredAt, now), now)
+			p.abandonedAt = cmp.Or(p.abandonedAt, t.config.Clock.Peek())
 			horizon = max(horizon, p.abandonedAt)
 		}
 	}
