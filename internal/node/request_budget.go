@@ -17,12 +17,6 @@ func newRequestBudget(scale budget.Scale) *budget.Budget {
 	return &budget.Budget{Limits: budget.Limits{SmallBytes: scale.ReduceBytes(512 << 20), LargeBytes: scale.ReduceBytes(256 << 20)}}
 }
 
-// computeMaxWaitingSlowGetCount returns the number of gets of 256 short keys that take half of the budget of large requests.
-func computeMaxWaitingSlowGetCount(scale budget.Scale) int {
-	const getBytes = 256 * (itemBytes + 32)
-	return newRequestBudget(scale).LargeBytes / 2 / getBytes
-}
-
 // estimateRequestBytes returns what a request counts against that budget.
 func estimateRequestBytes(request *parakvv1.Request, encodedBytes int) int {
 	step := request.GetStep()

@@ -49,7 +49,6 @@ func newShard(n *Node, index int) *shard {
 	// A transaction stays with its coordinator after the response, until it is resolved.
 	s.coordinator = coordinator.New(s.context, s.router, s.resolver, 4*n.config.MaxActiveRequests/n.config.ShardCount+1, n.memoryBudget)
 	s.coordinator.MinBlockingLimit, s.coordinator.BudgetScale = n.config.MinBlockingLimit, n.config.BudgetScale
-	s.coordinator.MaxWaitingSlowGetCount = computeMaxWaitingSlowGetCount(n.config.BudgetScale) / n.config.ShardCount
 	s.forwarder = forwarding.New(s.context, s.coordinator)
 	services := &leaseholder.Services{Context: s.context, Router: s.router, Recover: recovery.NewManager(s.resolver).Recover, PieceKeyCount: n.config.PieceKeyCount}
 	services.DeltaBudgetCount = n.config.DeltaBudgetCount

@@ -36,8 +36,6 @@ type Coordinator struct {
 	MinBlockingLimit time.Duration
 	// BudgetScale applies to the rows of reads outside transactions.
 	BudgetScale budget.Scale
-	// MaxWaitingSlowGetCount limits the queued large gets of slow groups, so that they leave request memory to other requests.
-	MaxWaitingSlowGetCount int
 
 	context             *eventloop.Context
 	router              *router.Router
@@ -270,7 +268,7 @@ func (c *Coordinator) runAfter(delay time.Duration, run func()) {
 
 // IsIdle reports whether Tick has nothing to do.
 func (c *Coordinator) IsIdle() bool {
-	return len(c.transactionOrder) == 0 && len(c.timers) == 0 && len(c.waitingReads) == 0 && len(c.scanQueues) == 0 && !c.gets.hasWaitingGet()
+	return len(c.transactionOrder) == 0 && len(c.timers) == 0 && len(c.waitingReads) == 0 && len(c.scanQueues) == 0 && len(c.gets.waiting) == 0
 }
 
 // HasUnfinishedRequests is the opposite of IsIdle, except that it ignores the transactions that only keep their failure for a later step.

@@ -42,8 +42,6 @@ type keyShare struct {
 	byteCount    int
 	// bound is the wire.Read.Bound of the pending request.
 	bound hlc.Timestamp
-	// requestedAt is the start of the pending request.
-	requestedAt time.Duration
 	// isRemainder is set for keys that a result had no room for.
 	isPending, isRemainder bool
 }
@@ -83,9 +81,6 @@ func (r *reader) readKeys(request wire.Read, done func(keyReadResult)) {
 	k.shares = k.partitionKeys(request.Keys, func(index int) int { return index })
 	for _, share := range k.shares {
 		k.shares = append(k.shares, share.splitKeys(maxShareKeyCount, false)...)
-	}
-	if r.getSlot != nil {
-		r.getSlot.read = k
 	}
 	k.startRound()
 }
@@ -153,7 +148,6 @@ func (k *keyRead) isBulk(share *keyShare) bool {
 
 func (k *keyRead) readShare(share *keyShare) {
 	k.pendingCount, share.isPending = k.pendingCount+1, true
-	share.requestedAt = k.context.Now
 	if k.hasEnded {
 		return
 	}

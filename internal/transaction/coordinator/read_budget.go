@@ -121,18 +121,13 @@ func (c *Coordinator) StartWaitingReads() {
 	c.startWaitingScans()
 	c.startWaitingGets()
 	for c.canGrantReservation() {
-		next := popWaitingRead(&c.waitingReads)
+		next := c.waitingReads[0]
+		c.waitingReads[0], c.waitingReads = waitingRead{}, c.waitingReads[1:]
 		if !next.reader.hasEnded {
 			next.reader.grantReservation()
 			next.done(true)
 		}
 	}
-}
-
-func popWaitingRead(queue *[]waitingRead) waitingRead {
-	first := (*queue)[0]
-	(*queue)[0], *queue = waitingRead{}, (*queue)[1:]
-	return first
 }
 
 func (c *Coordinator) expireWaitingReads(queue *[]waitingRead) {

@@ -43,7 +43,7 @@ type reader struct {
 	reservationBytes int
 	// scanQueue is set while a scan has a slot of it.
 	scanQueue *scanQueue
-	// getSlot is set for a large get, even before it has the slot or after it has lost it.
+	// getSlot is set from the start of a large get, even if it has lost the slot since.
 	getSlot *getSlot
 	flow    router.BulkFlow
 	// confirming is the transaction whose failed condition the read confirms, or nil. The rows count against its budget.

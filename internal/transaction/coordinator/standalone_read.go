@@ -114,12 +114,11 @@ func (c *Coordinator) serveGet(request *parakvv1.GetRequest, r *reader) {
 			for index, key := range keys {
 				setRow(response.Rows[index], key, result.versions[index])
 			}
-			r.recordGetSuccess()
 			r.endRead()
 			respond(&parakvv1.Response{Body: &parakvv1.Response_Get{Get: response}})
 		})
 	}
-	r.awaitTimestamp(timestamp, func() { r.admitGet(keys, readRows) })
+	r.awaitTimestamp(timestamp, func() { r.admitGet(len(keys), readRows) })
 }
 
 func (c *Coordinator) serveScan(request *parakvv1.ScanRequest, r *reader) {
