@@ -193,8 +193,13 @@ func (r *Replica) mayHaveOnlyCopy(voter kv.ReplicaID) bool {
 	if !r.mayDiffer() || r.isLostVoter(voter) || r.isKnownLogOnly(voter) {
 		return false
 	}
-	// An exhausted disk can prevent a comparison or a repair for good, so only a known difference keeps its replica.
-	return r.getStoragePressure(voter) < wire.PressureDiskExhausted || r.verification.HasDifference && !r.isKnownIncomplete(voter)
+	if r.getStoragePressure(voter) < wire.PressureDiskExhausted {
+		return true
+	}
+	// An exhausted disk takes no repair, and can prevent a comparison for good. So without a known
+	// difference, its replica stays only for the repair delay, as a silent one does.
+	isWithinRepairDelay := r.context.Now-r.leadership.since <= r.context.Directory.Settings.RepairDelay
+	return !r.isKnownIncomplete(voter) && (r.verification.HasDifference || isWithinRepairDelay)
 }
 
 // isLostVoter reports whether voter's data is gone, the operator has given it up, or this leader has not heard it for the repair delay.

@@ -12,4 +12,17 @@
 
 **Cost.** If that voter has also fallen far behind, the group stays under-replicated until an operator frees space, or stops the node for the repair delay.
 
-**Limit.** A group that is only uncompared still replaces an exhausted voter. Otherwise each upgrade of intact data beside such a disk would leave new commits on two disks until an operator acts.
+## An uncompared group
+
+That fix left out a group that is only uncompared, as its author noted. It replaced an exhausted voter after 5 s, before a pass could find the row.
+
+| Option | Result |
+|---|---|
+| Keep the voter until a pass has ended | Not built. A suspended voter that lags beyond the history retention cannot be compared, so an upgrade of intact data would leave new commits on two disks until an operator acts |
+| **Keep it until the leader has led for the repair delay** | Chosen. A silent voter gets the same time, and the two others keep committing |
+
+`TestEvacuationOfAnExhaustedDiskWaitsForTheFirstComparison` fails without it. The change was tried only in the simulation. It is the leader's own decision, so a leader of an earlier release still evacuates at once.
+
+**Cost.** Such an evacuation starts at the end of the group's first comparison, or after the repair delay. Each change of the leader restarts that delay.
+
+**Limit.** A pass that needs longer still loses the row: `TestEvacuationAfterTheRepairDelayKeepsTheLastCopyOfAnUncomparedRow` is expected to fail.

@@ -23,3 +23,4 @@ On three processes with injected read errors, `verify --keep rows` now restores 
 **Cost.** From the stop of an earlier release until the first comparison, a node with an unreadable file needs an operator instead of rebuilding itself.
 
 **Limit.** A table with wrong checksums beyond its parity still makes the node give up all rows. The quarantine keeps the intact tables, but no command reads them.
+`TestDamagedTableKeepsTheLastCopyOfARowInAnotherTable` is expected to fail. No fix was attempted: a store would have to serve its intact tables to a comparison, although a damaged one may hide newer versions.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/kv"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/cluster/directory"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/node/verification"
@@ -175,5 +176,66 @@ func TestExhaustedVoterThatLacksARowIsReplaced(t *testing.T) {
 	requireEqual(s, "has_differed", s.countEvents("digest_differed") > 0, true)
 	s.requireEventCount("row_repaired", 0)
 	s.awaitReplacement(bob, incomplete.GetID())
+	s.requireSuccess(s.checkSavings())
+}
+
+// startScriptWithUncomparedOnlyCopy returns the only voter with bob's savings. No pass can run until the release of the hold.
+func startScriptWithUncomparedOnlyCopy(t *testing.T, repairDelay time.Duration) (*script, *simulation.Host, *capture) {
+	s := startScriptWith(t, smallLogs).openSavings()
+	s.setRepairDelay(s.rival, repairDelay)
+	s.fillGroup()
+	s.runFor(detectionPeriod) // After a checkpoint, no replay restores the row.
+	leader, follower, complete := s.getInitialMembers(bob)
+	members := s.listMembersOfBob()
+	held := s.holdMessages(messages{class: verificationMessages.class, to: complete})
+	leader.ClearRows(savingsSpan)
+	follower.ClearRows(savingsSpan)
+	removeUncomparedMarks(members...)
+	killHosts(members...)
+	s.restartHosts(members...)
+	s.runFor(time.Second)
+	s.transferLease(bob, leader)
+	s.submitGet(bobSavings).requireRows("bob/savings=absent")
+	return s, complete, held
+}
+
+func TestEvacuationOfAnExhaustedDiskWaitsForTheFirstComparison(t *testing.T) {
+	s, complete, held := startScriptWithUncomparedOnlyCopy(t, time.Hour)
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, complete)
+	s.listReplica(s.observer)
+	s.runFor(stepTimeout)
+	requireEqual(s, "is_voter", containsHost(s.awaitLeaseholder(bob).Voters, complete.GetID()), true)
+	s.commitBatch(makeTransfer(1)...)
+	held.dropMessages()
+	s.runFor(detectionPeriod)
+	s.awaitReplacement(bob, complete.GetID())
+	s.requireSuccess(s.checkSavings())
+}
+
+func TestEvacuationAfterTheRepairDelayKeepsTheLastCopyOfAnUncomparedRow(t *testing.T) {
+	s, complete, held := startScriptWithUncomparedOnlyCopy(t, detectionPeriod)
+	s.setFreeDiskBytes(simulation.ExhaustedDiskFreeBytes, complete)
+	s.listReplica(s.observer)
+	s.runFor(detectionPeriod)
+	s.awaitReplacement(bob, complete.GetID())
+	held.dropMessages()
+	s.runFor(detectionPeriod)
+	testcheck.ExpectFailure(t, "An exhausted disk that stays uncompared for the repair delay can lose a last copy", s.checkSavings())
+}
+
+// LoseRows is the reaction to damage in any table, whether or not it has the row.
+func TestDamagedTableKeepsTheLastCopyOfARowInAnotherTable(t *testing.T) {
+	s, complete, held := startScriptWithUncomparedOnlyCopy(t, time.Hour)
+	complete.LoseRows()
+	s.restartHosts(complete)
+	held.dropMessages()
+	s.runFor(2 * detectionPeriod)
+	testcheck.ExpectFailure(t, "A damaged table makes a node give up a last copy in its intact tables", s.checkSavings())
+}
+
+func TestFirstComparisonRestoresARowThatOneVoterHas(t *testing.T) {
+	s, _, held := startScriptWithUncomparedOnlyCopy(t, time.Hour)
+	held.dropMessages()
+	s.runFor(2 * detectionPeriod)
 	s.requireSuccess(s.checkSavings())
 }
