@@ -76,6 +76,7 @@ func (s *shard) observeQueueDelay(from kv.NodeID, delay time.Duration) {
 	}
 	if delay > 0 && (!s.context.Liveness.IsSlow(from) || s.requests.observeSlowResponse(s.context.Now)) {
 		s.requests.controller.ObserveDelay(from, delay)
+		s.coordinator.ObserveQueueDelay(delay)
 	}
 }
 
@@ -212,6 +213,7 @@ func newExpiredError() *parakvv1.Error {
 func (s *shard) tickAdmission() {
 	controller := s.requests.controller
 	controller.ObserveDelay(s.node.id, s.runner.queueDelay)
+	s.coordinator.ObserveQueueDelay(s.runner.queueDelay)
 	controller.ObserveSyncAge(s.context.Now, s.node.measureSyncAge(s.context.Now), time.Duration(s.node.lastSyncDuration.Load()))
 	controller.Tick(s.context.Now, s.context.Liveness.GetUnqueuedRoundTime(), func(submission *Submission) {
 		s.context.Metrics.Count(metrics.RequestShed)
@@ -221,9 +223,6 @@ func (s *shard) tickAdmission() {
 	s.requests.window.Store(int64(state.Window))
 	s.requests.isOverloaded.Store(controller.IsOverloaded(s.context.Now))
 	s.requests.length.Store(int64(state.QueueLength))
-	if s.requests.controller.IsSaturated() {
-		s.coordinator.RecordBacklog()
-	}
 }
 
 func (s *shard) startQueuedRequests() {

@@ -105,6 +105,7 @@ The [design decisions](../README.md) have their own index.
 - [Scans of 20 rows timed out long after a failover](transactions/small-scans-time-out-after-a-failover.md)
 - [Gets of 250 busy accounts kept the cluster collapsed after a pause](transactions/large-gets-stay-collapsed-after-a-pause.md)
 - [Gets of slow groups delayed the large gets of healthy groups](transactions/slow-groups-delay-large-gets-of-healthy-groups.md)
+- [Transfers with a slow group made the large gets of healthy keys fail](transactions/slow-transfers-make-healthy-gets-fail.md)
 - [A small scan without a limit was bulk work](transactions/small-scan-without-a-limit-is-bulk-work.md)
 - [Idle transactions that filled a lock budget escaped the blocking limit](transactions/idle-transactions-fill-a-lock-budget.md)
 - [The validation of a large scan suspended the blocking limit](transactions/validation-suspends-the-blocking-limit.md)

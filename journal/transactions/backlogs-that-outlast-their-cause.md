@@ -103,6 +103,7 @@ from lookups within one evaluation. No message changes.
 
 **Cost.** In a backlog, a loop has about 40 full gets in flight, and 130 with rounds of 50 ms. Otherwise it has four times as many. While the cluster is saturated, large gets of a stalled key keep their slots for 2 s, and delay other large gets of that group.
 At first they [delayed those of all groups](../bugs/transactions/slow-groups-delay-large-gets-of-healthy-groups.md), also without saturation.
+Both rules were later replaced by [slots that expire after a multiple of the standing delay](../bugs/transactions/slow-transfers-make-healthy-gets-fail.md), which also drain the backlog sooner.
 
 **The same mistake elsewhere,** from reading the code. None of these was measured or changed.
 

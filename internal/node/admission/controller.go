@@ -177,9 +177,6 @@ func (c *Controller[Request]) GetState() State {
 	return State{Window: c.window.getLimit(), ActiveCount: c.window.activeCount, QueueLength: len(c.queue)}
 }
 
-// IsSaturated reports whether the nodes have a standing delay, or the largest window is full.
-func (c *Controller[Request]) IsSaturated() bool { return c.window.isSaturated }
-
 // IsOverloaded reports whether the excess of the requests is rejected at once.
 func (c *Controller[Request]) IsOverloaded(now time.Duration) bool {
 	return c.overload.isOverloaded(now)

@@ -290,7 +290,7 @@ func (c *Coordinator) Tick() {
 	}
 	c.expireWaitingReads(&c.waitingReads)
 	c.tickScanQueues()
-	c.tickGetQueue()
+	c.expireWaitingReads(&c.gets.waiting)
 	c.conflictLimit.adjustIfDue(c.context.Now, c.context.Liveness.GetUnqueuedRoundTime())
 	timers := c.timers
 	c.timers = nil

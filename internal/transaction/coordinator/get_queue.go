@@ -7,26 +7,24 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 	"github.com/lemonfield-pay/parakv/internal/base/limits"
 	"github.com/lemonfield-pay/parakv/internal/base/metrics"
-	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 )
 
 // A get of many busy keys costs about three times as much in a backlog: it waits for more locks, and reads its keys again at
 // timestamps that newer versions hide. The admission window does not limit it, because it waits for locks. So a loop limits
 // the keys of its started large gets outside transactions. The excess waits here, without a timestamp, rows or an admission slot.
+//
+// A get that waits for a lock or a slow group costs no CPU time, and should hold no slot. The nodes' standing delay tells the two apart:
+// a get that has taken many times that delay waits for something else. So slots expire at once on idle nodes, and late on busy ones.
 
 const (
-	// In a backlog, the limit is the keys of minGetSlotCount full gets, and of one more for each roundTimePerGetSlot
-	// of a round of consensus. Otherwise it is idleGetSlotFactor times that.
+	// The limit is the keys of minGetSlotCount full gets, and of one more for each roundTimePerGetSlot of a round of consensus.
 	minGetSlotCount     = 32
 	roundTimePerGetSlot = 500 * time.Microsecond
-	idleGetSlotFactor   = 4
-	// A get is slow after pacing.WatchDelay and slowGetRoundCount rounds of consensus.
-	slowGetRoundCount = 4
-	// A backlog lasts until backlogMemory after the nodes were saturated or a slow get succeeded. Outside one, a slow get waits for a
-	// stalled lock or an unavailable group, and loses its slot. Within one, it keeps the slot for maxGetSlotTime: each
-	// expiry admits a further get, so a short time would admit more than the leaseholders serve.
-	backlogMemory  = 500 * time.Millisecond
-	maxGetSlotTime = 2 * time.Second
+	// A slot expires after getSlotTimePerDelay times the highest standing delay, or after maxGetSlotTime. Each expiry admits a further
+	// get, so a short time would admit more than busy leaseholders serve. A very busy one reports rarely, so the delay only halves per delayHalfLife.
+	getSlotTimePerDelay = 40
+	delayHalfLife       = 100 * time.Millisecond
+	maxGetSlotTime      = 2 * time.Second
 )
 
 // getQueue limits the gets of more than limits.SmallReadKeyCount keys that do not use the bulk lane.
@@ -35,8 +33,8 @@ type getQueue struct {
 	started  []*getSlot
 	keyCount int
 	waiting  []waitingRead
-	// backlogEndsAt is in the past outside a backlog.
-	backlogEndsAt time.Duration
+	// highestDelay is a node's standing delay, which halves at delayDecaysAt.
+	highestDelay, delayDecaysAt time.Duration
 }
 
 type getSlot struct {
@@ -45,12 +43,15 @@ type getSlot struct {
 	startedAt time.Duration
 }
 
+// hasFreeGetSlot releases expired slots, but only as many as one further get needs.
 func (c *Coordinator) hasFreeGetSlot() bool {
+	q := &c.gets
 	slotCount := minGetSlotCount + int(c.context.Liveness.GetUnqueuedRoundTime()/roundTimePerGetSlot)
-	if c.context.Now >= c.gets.backlogEndsAt {
-		slotCount *= idleGetSlotFactor
+	maxKeyCount, maxAge := slotCount*maxShareKeyCount, min(getSlotTimePerDelay*q.highestDelay, maxGetSlotTime)
+	for q.keyCount >= maxKeyCount && c.context.Now-q.started[0].startedAt >= maxAge {
+		q.started[0].reader.releaseGetSlot()
 	}
-	return c.gets.keyCount < slotCount*maxShareKeyCount
+	return q.keyCount < maxKeyCount
 }
 
 // admitGet calls start once the get has a slot or needs none, or fails the read.
@@ -78,12 +79,13 @@ func (r *reader) admitGet(keyCount int, start func()) {
 	r.waitInQueue(&q.waiting, finishWait)
 }
 
-func (c *Coordinator) getSlowGetTime() time.Duration {
-	return pacing.WatchDelay + slowGetRoundCount*c.context.Liveness.GetUnqueuedRoundTime()
+// ObserveQueueDelay takes the standing delay of this node, at each tick, or of one that has responded to this loop.
+// Unlike for admission, a single node counts in full, because a large get reads many groups.
+func (c *Coordinator) ObserveQueueDelay(delay time.Duration) {
+	if q, now := &c.gets, c.context.Now; delay >= q.highestDelay || now >= q.delayDecaysAt {
+		q.highestDelay, q.delayDecaysAt = max(delay, q.highestDelay/2), now+delayHalfLife
+	}
 }
-
-// RecordBacklog lets slow gets keep their slots. The node calls it while admission finds the cluster saturated.
-func (c *Coordinator) RecordBacklog() { c.gets.backlogEndsAt = c.context.Now + backlogMemory }
 
 func (r *reader) releaseGetSlot() {
 	if r.getSlot == nil {
@@ -102,17 +104,5 @@ func (c *Coordinator) startWaitingGets() {
 		next := q.waiting[0]
 		q.waiting[0], q.waiting = waitingRead{}, q.waiting[1:]
 		next.done(true)
-	}
-}
-
-// tickGetQueue frees slots only for waiting gets.
-func (c *Coordinator) tickGetQueue() {
-	q, now, maxAge := &c.gets, c.context.Now, c.getSlowGetTime()
-	if now < q.backlogEndsAt {
-		maxAge = maxGetSlotTime
-	}
-	c.expireWaitingReads(&q.waiting)
-	for len(q.waiting) > 0 && len(q.started) > 0 && now-q.started[0].startedAt >= maxAge {
-		q.started[0].reader.releaseGetSlot()
 	}
 }

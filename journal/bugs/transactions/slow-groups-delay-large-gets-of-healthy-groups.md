@@ -1,6 +1,7 @@
 # Gets of slow groups delayed the large gets of healthy groups
 
 **Fixed.** Found by a model that wrote none of the code, testing the queue of large gets. No release had the bug.
+[A later rule](slow-transfers-make-healthy-gets-fail.md) replaced this fix.
 
 **Symptom.** Two of six nodes synced in 400 ms. Beside 600 gets/s of 250 keys that included busy accounts of their groups, gets of 40 keys of healthy groups had a p99 of 5.2 s, and 18% were refused.
 

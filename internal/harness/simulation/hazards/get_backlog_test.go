@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/codec"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
@@ -18,23 +20,39 @@ func (s *script) submitLargeGet(prefix string) call {
 	return s.submitGet(keys...)
 }
 
-// The simulation counts no CPU time, so this counts the gets that reach a leaseholder whose responses are late.
+// reportQueueDelay sets the standing delay in the frames of host, because the simulation counts no CPU time.
+func (s *script) reportQueueDelay(host *simulation.Host, delay time.Duration) {
+	intercept := s.cluster.Network.Interceptor
+	s.cluster.Network.Interceptor = func(frame *simulation.Frame) simulation.FrameAction {
+		if frame.From == host.GetID() {
+			header, _ := frame.Decode()
+			header.QueueDelay = uint64(delay)
+			frame.Data = append(codec.Append(nil, &header), frame.Data[wire.FrameHeaderBytes:]...)
+		}
+		return intercept(frame)
+	}
+	s.heals = append(s.heals, func() { s.cluster.Network.Interceptor = intercept })
+}
+
+// This counts the gets that reach a busy leaseholder, whose responses are late. Admission ignores that delay in a single node.
 func TestBacklogOfLargeGetsWaitsAtTheCoordinator(t *testing.T) {
 	const getCount = 500
 	s := startScriptWith(t, simulation.Config{ShardCount: 1})
 	reads := messages{class: matchKinds(wire.KindRead), key: carol}
-	held := s.holdMessages(reads)
-	slow := s.submitLargeGet(carol)
-	s.runFor(quietPeriod)
-	held.releaseMessages()
-	slow.awaitSuccess()
+	leaseholder, _, _ := s.getInitialMembers(carol)
+	s.transferLease(bob, leaseholder)
+	s.reportQueueDelay(leaseholder, 10*time.Millisecond)
+	s.submitLargeGet(carol).awaitSuccess()
 
-	held = s.holdMessages(reads)
+	held := s.holdMessages(reads)
 	var gets []call
 	for range getCount {
 		gets = append(gets, s.submitLargeGet(carol))
 	}
-	s.runFor(quietPeriod)
+	for range 10 {
+		s.submitGet(bob) // Its response repeats the report.
+		s.runFor(quietPeriod / 10)
+	}
 	requireBelow(s, "sent_count", held.countMessages(), getCount/8)
 	s.submitGet(bob).requireLatency(0, 20*time.Millisecond)
 	s.submitBatch(s.observer, makeTransfer(10)...).requireLatency(0, 20*time.Millisecond)
@@ -103,9 +121,72 @@ func TestLargeGetsOfASlowGroupDelayNoOthers(t *testing.T) {
 	}
 }
 
+// A transfer with a slow group holds its lock in a healthy one, so slow gets wait in every group.
+func TestLargeGetsThatWaitForSlowTransfersDelayNoOthersOfTheirGroup(t *testing.T) {
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	var slow, others []call
+	for range 4 {
+		transfer, replies := s.stageTransfer(10 * time.Second)
+		for index := range 100 {
+			slow = append(slow, s.submitLargeGet(bob))
+			if index%4 == 0 {
+				others = append(others, s.submitLargeGet(bobSavings))
+			}
+			s.runFor(4 * time.Millisecond)
+		}
+		requireEqual(s, "is_last_done", slow[len(slow)-1].IsDone(), false)
+		replies.releaseMessages()
+		transfer.requireCommit()
+	}
+	for _, get := range others {
+		get.awaitSuccess()
+		get.requireLatency(0, 20*time.Millisecond)
+	}
+	for _, get := range slow {
+		get.awaitSuccess()
+	}
+}
+
+// The simulation counts no CPU time, so this shows one cost that a backlog adds to a large get:
+// a group that responds late has newer versions, so the other group is read again.
+func TestBacklogAddsNoCallToALargeGet(t *testing.T) {
+	const getCount, accountCount = 20, 250
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	var accounts []string
+	for index := range accountCount {
+		accounts = append(accounts, fmt.Sprintf("%s/%d", []string{bob, carol}[index%2], index))
+	}
+	countCalls := func(isDelayed bool) int {
+		sent := s.recordMessages(messages{class: matchKinds(wire.KindRead)})
+		held := s.holdMessages(messages{class: matchKinds(wire.KindRead), key: carol})
+		if !isDelayed {
+			held.releaseMessages()
+		}
+		var gets []call
+		var commits []*transaction
+		for index := range getCount {
+			commits = append(commits, s.submitBatch(s.rival, makePut(accounts[index], "1")))
+			gets = append(gets, s.submitGet(accounts...))
+			s.runFor(2 * time.Millisecond)
+		}
+		held.releaseMessages()
+		for index, get := range gets {
+			get.awaitSuccess()
+			commits[index].requireCommit()
+		}
+		return sent.countMessages()
+	}
+	steadyCount, backlogCount := countCalls(false), countCalls(true)
+	var violation error
+	if backlogCount > steadyCount {
+		violation = fmt.Errorf("call_count=%d in a backlog, and %d without, for get_count=%d", backlogCount, steadyCount, getCount)
+	}
+	testcheck.ExpectFailure(t, "Large gets of busy keys recover slowly from a pause", violation)
+}
+
 func TestWaitingGetsOfASlowGroupLeaveRequestMemoryToOthers(t *testing.T) {
 	s := startScriptWith(t, simulation.Config{ShardCount: 1})
-	// Each period has a slow success, so the gets keep their slots. Their total exceeds max_request_bytes.
+	// Each period has a slow success. The total of the gets exceeds max_request_bytes.
 	for range 20 {
 		held := s.holdMessages(messages{class: matchKinds(wire.KindRead), key: bob})
 		for range 10 {
