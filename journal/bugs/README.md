@@ -109,6 +109,7 @@ The [design decisions](../README.md) have their own index.
 - [A small scan without a limit was bulk work](transactions/small-scan-without-a-limit-is-bulk-work.md)
 - [Idle transactions that filled a lock budget escaped the blocking limit](transactions/idle-transactions-fill-a-lock-budget.md)
 - [The validation of a large scan suspended the blocking limit](transactions/validation-suspends-the-blocking-limit.md)
+- [Forwarded transactions of a paused client block a key in turn](transactions/forwarded-transactions-of-a-paused-client-block-a-key-in-turn.md)
 - [One slow result delayed a page of a scan](transactions/one-slow-result-delays-a-page.md)
 
 ## Replication
@@ -469,6 +470,8 @@ The [design decisions](../README.md) have their own index.
 - [A follower replayed a marked backup before it failed](backup/follower-replays-a-marked-backup.md)
 - [The finalization ended feeds too late, or not at all](backup/finalization-and-earlier-abandonments.md)
 - [A backup's check for an abandonment passed without the system group](backup/abandonment-check-passes-without-the-system-group.md)
+- [A cluster that served without its system group could not be backed up](backup/backup-cannot-finish-without-the-system-group.md)
+- [A restart moves the time of a pending abandonment](backup/restart-moves-the-time-of-a-pending-abandonment.md)
 - [After the finalization, a backup that had passed an abandonment was not marked](backup/finalization-hides-a-passed-abandonment.md)
 - [An abandonment made recently deleted keys read as if they had never existed](backup/abandonment-forgets-recent-deletions.md)
 - [`restore --abandon` skipped the check of the restored rows' ages](backup/abandoned-restore-skips-the-check-of-ages.md)

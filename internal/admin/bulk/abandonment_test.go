@@ -97,3 +97,12 @@ func checkAfterLossOfSystemGroup(t *testing.T, version clusterversion.Version) e
 func TestAbandonmentCheckNeedsNoSystemGroupAtTheLatestVersion(t *testing.T) {
 	testcheck.RequireNoError(t, checkAfterLossOfSystemGroup(t, clusterversion.Latest))
 }
+
+// At this version, a leaseholder of v0.1.1 may have served reads across an abandonment that the cached directory lacks.
+func TestAbandonmentCheckNeedsNoSystemGroupAtTheInitialVersion(t *testing.T) {
+	err := checkAfterLossOfSystemGroup(t, clusterversion.Initial)
+	if err != nil && !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("error=%v, expected ErrUnavailable", err)
+	}
+	testcheck.ExpectFailure(t, "Before an upgrade is complete, a backup needs the system group", err)
+}

@@ -9,4 +9,4 @@ command took that for a cluster of v0.1.1, and succeeded.
 
 **Test.** `TestAbandonmentCheckFailsWithoutTheSystemGroup`.
 
-**Cost.** A backup or export that loses the system group after its start no longer finishes without it.
+**Cost.** A backup or export that loses the system group after its start no longer finishes without it. [A later fix](backup-cannot-finish-without-the-system-group.md) limits that to cluster version 1.

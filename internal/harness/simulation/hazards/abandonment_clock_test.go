@@ -67,13 +67,7 @@ func TestAbandonmentEndsTheFeedPositionOfALostCommitFromClocksThatWereAhead(t *t
 	g.runFor(lostClockLead)
 	g.openFeed(lostAt).requireGap()
 
-	for _, host := range g.cluster.Hosts {
-		if host != g.absent {
-			crashHosts(host)
-			g.restartHosts(host)
-			g.runFor(separationPeriod)
-		}
-	}
+	g.restartRemainingHosts()
 	g.openFeed(lostAt).requireGap()
 	g.openFeed(position).requireTransactions(g.commitBatch(makeAdd(alice, 1)), "alice=102")
 }
@@ -99,6 +93,36 @@ func TestUnrecordedAbandonmentEndsOnlyTheEarlierSnapshots(t *testing.T) {
 	}
 	g.submitGetAt(snapshot, alice).requireRows("alice=101")
 	g.openFeed(snapshot).requireTransactions(g.commitBatch(makeAdd(alice, 1)), "alice=102")
+}
+
+// restartRemainingHosts restarts every host but the abandoned one, in turn.
+func (g *waitingGroup) restartRemainingHosts() {
+	for _, host := range g.cluster.Hosts {
+		if host != g.absent {
+			crashHosts(host)
+			g.restartHosts(host)
+			g.runFor(separationPeriod)
+		}
+	}
+}
+
+func TestRestartKeepsTheTimeOfAnUnrecordedAbandonment(t *testing.T) {
+	g, _ := startWaitingGroupWithClockLead(startScript(t))
+	reports := g.holdAbandonmentRecord()
+	g.abandonAbsentNode()
+	g.runFor(separationPeriod)
+	later := g.commitBatch(makeAdd(alice, 1))
+	g.submitGetAt(later, alice).requireRows("alice=101")
+	g.restartRemainingHosts()
+	requireEqual(g.script, "abandonment_count", len(g.observer.GetNode().GetDirectory().Abandonments), 0)
+	reports.releaseMessages()
+	g.waitUntil("the directory has the abandonment", func() bool { return len(g.observer.GetNode().GetDirectory().Abandonments) > 0 })
+	var violation error
+	if failure := g.submitGetAt(later, alice).awaitResponse().GetError(); failure != nil {
+		requireEqual(g.script, "reason", failure.Reason, reasonHistoryExpired)
+		violation = fmt.Errorf("read_timestamp=%d follows the abandonment: %s", later, failure.Message)
+	}
+	testcheck.ExpectFailure(t, "A restart moves the time of a pending abandonment", violation)
 }
 
 func TestUnrecordedAbandonmentKeepsALaterTimestampOfAnEarlierRelease(t *testing.T) {

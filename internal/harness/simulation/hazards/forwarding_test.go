@@ -1,10 +1,12 @@
 package hazards
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
@@ -146,4 +148,21 @@ func TestBatchWithTheIDOfAFailedNodeGetsAPromptDefiniteError(t *testing.T) {
 			s.requireBalances(100, 100)
 		})
 	}
+}
+
+func TestForwardedTransactionsOfASilentClientShareOneBlockingLimit(t *testing.T) {
+	s := startScript(t)
+	connection := s.rival.Connect()
+	s.queueLockingReads(40, func(int) *transaction {
+		open := s.beginForwarded()
+		open.connection = connection
+		return open
+	})
+	transfer := s.submitBatch(s.observer, makeTransfer(10)...)
+	transfer.requireCommit()
+	var violation error
+	if latency, limit := transfer.Completed-transfer.Submitted, blockingLimit+maxReleaseDelay; latency >= limit {
+		violation = fmt.Errorf("latency=%v, expected below %v", latency, limit)
+	}
+	testcheck.ExpectFailure(t, "Forwarded transactions of a paused client block a key in turn", violation)
 }
