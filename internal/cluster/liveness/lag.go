@@ -201,6 +201,15 @@ func (t *Tracker) GetRecentRoundTrip(node kv.NodeID) time.Duration {
 	return max(t.GetLeastRoundTrip(node), time.Duration(t.getOrCreatePeer(node).lag.recentRoundTrip.Load()))
 }
 
+// GetRenewalTime returns how long a valid promise from node may be in transit. That is GetRecentRoundTrip, but
+// GetLeastRoundTrip once the recent promises have expired before their arrival. Any goroutine may call it.
+func (t *Tracker) GetRenewalTime(node kv.NodeID) time.Duration {
+	if roundTrip := t.GetRecentRoundTrip(node); roundTrip < leaseDuration {
+		return roundTrip
+	}
+	return t.GetLeastRoundTrip(node)
+}
+
 // WatchRoundTrip is Watch and GetLeastRoundTrip, but returns zero instead of a result from before a pause of the heartbeats.
 func (t *Tracker) WatchRoundTrip(node kv.NodeID, now time.Duration) time.Duration {
 	t.Watch(node, now)

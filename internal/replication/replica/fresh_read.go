@@ -102,8 +102,7 @@ func (r *Replica) releaseConfirmedReads() {
 // slow link, the lease lapses several times during each query.
 func (r *Replica) mayRenewalBeInTransit() bool {
 	return r.leadership.transferDeadline == 0 && r.hasQuorum(func(f *follower) bool {
-		roundTrip := min(r.context.Liveness.GetRecentRoundTrip(f.id.Node()), maxRoundTripTimeout)
-		return r.isSupportedBy(f, r.context.Now-roundTrip, 0)
+		return r.isSupportedBy(f, r.context.Now-r.context.Liveness.GetRenewalTime(f.id.Node()), 0)
 	})
 }
 
