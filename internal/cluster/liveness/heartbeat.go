@@ -219,7 +219,7 @@ func (t *Tracker) sendHeartbeat(p *peer, now time.Duration) {
 	heartbeat.ContinuedRun, heartbeat.IsLeader = t.getContinuedRun(p), t.leaderCount.Load() > 0
 	// A node that hears no replies, or only after their promises have expired, asks for none. Otherwise a
 	// one-way partition or a slow link would keep its followers from electing a leader that can serve.
-	hasTimelyReplies := p.hasReplied(now, suspicionTimeout) && t.GetRecentRoundTrip(p.id) < leaseDuration
+	hasTimelyReplies := p.hasReplied(now, suspicionTimeout) && t.GetLeastRoundTrip(p.id) < leaseDuration
 	isYielding := t.isExpiringLeases(now) || (t.isStalled(now) && t.canFollowersElect())
 	if p.replicaCount.Load() > 0 && hasTimelyReplies && !isYielding && !t.isDelayingRenewal(p, now) {
 		heartbeat.Ceiling = t.config.Clock.Peek().Add(ceilingLead)
