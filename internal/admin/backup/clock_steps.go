@@ -20,6 +20,8 @@ const (
 	ClockStepsName     = "clock-steps.json"
 	maxClockStepsBytes = 1 << 20
 	maxCorrectionCount = 256
+	// A step of minCorrection or more is in both ClockSteps.Corrections and ClockSteps.History.
+	minCorrection = 2850 * time.Millisecond
 )
 
 // ClockSteps is the time that the source cluster does not count as age. A nil value is unknown. It is never changed.
@@ -102,9 +104,12 @@ func (s *ClockSteps) DiscountCorrections(now client.Timestamp, duration time.Dur
 	for _, step := range slices.Backward(s.Corrections) {
 		discounted = step.toStep().DiscountTime(discounted, duration)
 	}
-	// Both lists may have the same step, so the larger discount counts, and not their sum.
-	skipped := hlc.Step{End: hlc.Timestamp(now), Duration: toStepHistory(s.History).SumSkippedTime(hlc.Timestamp(now), duration)}
-	return client.Timestamp(min(discounted, skipped.DiscountTime(hlc.Timestamp(now), duration)))
+	// Both lists have the large steps, but only History the small ones, and only Corrections the drift.
+	history := toStepHistory(s.History)
+	skippedTime := history.SumSkippedTime(hlc.Timestamp(now), duration)
+	smallSteps := slices.DeleteFunc(history, func(step hlc.Step) bool { return step.Duration >= minCorrection })
+	skippedTime = max(skippedTime, hlc.Timestamp(now).Sub(discounted)+smallSteps.SumSkippedTime(hlc.Timestamp(now), duration))
+	return client.Timestamp(hlc.Step{End: hlc.Timestamp(now), Duration: skippedTime}.DiscountTime(hlc.Timestamp(now), duration))
 }
 
 // ComputeAgeTimestamp returns parakvv1.SetRestoreRequest.AgeTimestamp for a restore to restoredThrough. configuration may be nil.

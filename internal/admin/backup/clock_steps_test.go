@@ -56,3 +56,18 @@ func TestRowIsNoOlderAfterAChainOfRestores(t *testing.T) {
 		}
 	}
 }
+
+func TestDriftAndSmallStepsAddUpAndACorrectionCountsOnce(t *testing.T) {
+	const correction, drift, smallStep = time.Minute, 5 * time.Second, 2 * time.Second
+	now := hlc.Timestamp(0).Add(1000 * time.Hour)
+	makeStep := func(age, duration time.Duration) clockStep {
+		return clockStep{End: client.Timestamp(now.Add(-age)), DurationMicroseconds: duration.Microseconds()}
+	}
+	steps := &ClockSteps{
+		Corrections: []clockStep{makeStep(time.Second, correction+drift)},
+		History:     []clockStep{makeStep(10*time.Minute, correction), makeStep(time.Minute, smallStep)},
+	}
+	if discount := now.Sub(hlc.Timestamp(steps.DiscountCorrections(client.Timestamp(now), time.Hour))); discount != correction+drift+smallStep {
+		t.Fatalf("discount=%v, expected %v", discount, correction+drift+smallStep)
+	}
+}

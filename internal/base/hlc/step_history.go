@@ -66,3 +66,14 @@ func (h StepHistory) SumSkippedTime(now Timestamp, age time.Duration) (skipped t
 	}
 	return skipped
 }
+
+// MaxDriftDivisor bounds the drift of cluster time, as a fraction of the elapsed time.
+const MaxDriftDivisor = 8
+
+// SumSkippedTimeWith is SumSkippedTime for the union of h and step. Both have the large steps, but only h has the small ones
+// and only step the drift. So the larger sum lacks at most the other one, and at most the greatest drift within age.
+func (h StepHistory) SumSkippedTimeWith(step Step, now Timestamp, age time.Duration) time.Duration {
+	historySum := h.SumSkippedTime(now, age)
+	stepSum := now.Sub(step.DiscountTime(now, age+historySum))
+	return max(historySum, stepSum) + min(historySum, stepSum, age/MaxDriftDivisor)
+}

@@ -15,8 +15,6 @@ const (
 	minDriftStep = 100 * time.Millisecond
 	// A rate below 1/minDriftDivisor is the normal difference of two oscillators.
 	minDriftDivisor = 5000
-	// A gain counts as drift up to minHistoryStep plus 1/maxDriftDivisor of the elapsed time. The rest is a small step.
-	maxDriftDivisor = 8
 	// maxDriftSum is the sum of the steps from which no drift is added. Each addition renews the
 	// whole sum, so a clock whose rate stays wrong would otherwise postpone garbage collection without limit.
 	maxDriftSum = 2 * time.Hour
@@ -37,7 +35,8 @@ func (d *stepDetector) observeDrift(clusterTime hlc.Timestamp, now, skipped time
 		d.drift.startedAt, d.drift.earlierStep = d.observedAt, d.step
 	}
 	elapsed := now - d.observedAt
-	gain := min(skipped-d.readingTime, minHistoryStep+elapsed/maxDriftDivisor)
+	// The rest is a small step.
+	gain := min(skipped-d.readingTime, minHistoryStep+elapsed/hlc.MaxDriftDivisor)
 	d.drift.excess = max(d.drift.excess+gain-elapsed/minDriftDivisor, 0)
 	if d.drift.excess < minDriftStep {
 		return
@@ -45,8 +44,18 @@ func (d *stepDetector) observeDrift(clusterTime hlc.Timestamp, now, skipped time
 	duration := d.drift.excess + (now-d.drift.startedAt)/minDriftDivisor
 	d.drift.excess = 0
 	step := d.extendStep(d.drift.earlierStep, d.clusterTime, hlc.Step{End: clusterTime, Duration: duration})
-	step = step.Merge(d.step, d.maxRetention)
-	if step.Duration < maxDriftSum {
-		d.step = step
+	if step.Merge(d.step, d.maxRetention).Duration < maxDriftSum {
+		d.mergeStep(step)
+	}
+}
+
+// mergeStep adds a view of the steps. Unless that can only have added drift, the whole sum
+// becomes the correction. The caller holds the mutex.
+func (d *stepDetector) mergeStep(view hlc.Step) {
+	previous := d.step
+	d.step = previous.Merge(view, d.maxRetention)
+	isDrift := (view.Duration-previous.Duration).Abs() < minClockStep && view.End.Sub(previous.End) < d.maxRetention
+	if d.step != previous && !isDrift {
+		d.correction = d.step
 	}
 }

@@ -64,3 +64,57 @@ func TestDriftDoesNotRenewAVeryLongStep(t *testing.T) {
 	c.runFor(5 * time.Second)
 	requireEqual(t, "step", second.GetClockStep(), step)
 }
+
+func TestDriftDoesNotRenewAnEarlierCorrection(t *testing.T) {
+	const age = 10 * time.Second
+	c, slewed, second, _ := startTestCluster(t)
+	for _, n := range c.nodes {
+		n.wallClockOffset = 50 * time.Minute
+	}
+	c.runFor(2 * age)
+	slewed.slewPerStep = maxSlewPerStep
+	writtenAt, timestamp := c.now, second.config.Clock.Now()
+	c.runFor(age)
+	for _, n := range c.nodes {
+		measuredAge := n.GetClockStep().DiscountTime(n.config.Clock.Peek(), age).Sub(timestamp)
+		requireAtLeast(t, "limit", c.now-writtenAt+minDriftStep+2*minHistoryStep, measuredAge)
+		requireAtLeast(t, "age", measuredAge, c.now-writtenAt-minDriftStep)
+	}
+}
+
+func TestCorrectionsBeforeAndDuringASlewAddNoAge(t *testing.T) {
+	c, slewed, second, _ := startTestCluster(t)
+	writtenAt, timestamp := c.now, second.config.Clock.Now()
+	slewed.slewPerStep = maxSlewPerStep
+	for range 2 {
+		for _, n := range c.nodes {
+			n.wallClockOffset += 20 * time.Minute
+		}
+		c.runFor(10 * time.Second)
+		for _, n := range c.nodes {
+			age := n.GetClockStep().DiscountTime(n.config.Clock.Peek(), c.now-writtenAt).Sub(timestamp)
+			requireAtLeast(t, "limit", c.now-writtenAt+2*minDriftStep, age)
+		}
+	}
+}
+
+// What the slewed node gains during an outage reaches its peers as one small step.
+func TestOutagesOfASlewedNodeAddNoAgeToRows(t *testing.T) {
+	c, slewed, second, third := startTestCluster(t)
+	slewed.slewPerStep = maxSlewPerStep
+	writtenAt, timestamp := c.now, second.config.Clock.Now()
+	for range 3 {
+		c.runFor(10 * time.Second)
+		slewed.setIsolated(true)
+		c.runFor(20 * time.Second)
+		slewed.setIsolated(false)
+	}
+	c.runFor(time.Second)
+	for _, n := range []*testNode{second, third} {
+		now, elapsedTime := n.config.Clock.Peek(), c.now-writtenAt
+		age := now.Sub(timestamp) - n.GetStepHistory().SumSkippedTimeWith(n.GetClockStep(), now, elapsedTime)
+		requireAtLeast(t, "limit", elapsedTime+minDriftStep, age)
+		// Cluster time slows by 1% during the outages.
+		requireAtLeast(t, "age", age, elapsedTime*99/100)
+	}
+}

@@ -17,6 +17,8 @@ const minHistoryStep = 10 * time.Millisecond
 type stepDetector struct {
 	mutex sync.Mutex
 	step  hlc.Step
+	// correction is step at the node's start, or after the latest change that was no drift. A later drift does not renew it.
+	correction hlc.Step
 	// clusterTime is the reading at observedAt, or zero until the node has set its clock.
 	clusterTime hlc.Timestamp
 	observedAt  time.Duration
@@ -59,7 +61,7 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 	}
 	if isSynchronized && skipped >= minClockStep {
 		d.step = d.extendStep(d.step, previous, hlc.Step{End: clusterTime, Duration: skipped})
-		d.drift.earlierStep = d.step
+		d.drift.earlierStep, d.correction = d.step, d.step
 	}
 	if isSynchronized {
 		if skipped-d.readingTime >= minHistoryStep {
@@ -71,8 +73,8 @@ func (t *Tracker) mergeClockStep(reported hlc.Step) hlc.Step {
 		}
 		d.clusterTime, d.observedAt, d.readingTime = clusterTime, now, now-startedAt
 	}
-	d.step = d.step.Merge(reported, d.maxRetention)
-	return d.step
+	d.mergeStep(hlc.Step{End: reported.End, Duration: reported.Duration})
+	return d.step.MarkEarlierPart(d.correction)
 }
 
 // extendStep adds earlier to next if it still had an effect at the reading previous. The caller holds the mutex.

@@ -149,6 +149,7 @@ func (t *Tracker) Start(run wire.Run, persisted *State, ancestors ...wire.Run) {
 	t.epochCount = uint32(run.ID >> 33) // A run on a rolled-back disk repeats an incarnation, but must not repeat an epoch.
 	t.config.Clock.Observe(persisted.Ceiling)
 	t.requestedCeiling, t.stepDetector.step = persisted.Ceiling, persisted.ClockStep
+	t.stepDetector.correction = persisted.ClockStep
 	t.stepDetector.initialCeiling, t.stepDetector.initialWallClockLead = persisted.Ceiling, persisted.WallClockLead
 	t.durableCeiling.Store(uint64(persisted.Ceiling))
 	for _, known := range persisted.Peers {

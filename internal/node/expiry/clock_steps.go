@@ -34,13 +34,13 @@ func (d *Deleter) StoreClockStepsIfDue() {
 		func(error) { d.isStoringSteps = false })
 }
 
-// getCutoff keeps invariant E3. The sources may have the same steps, so it takes the largest discount and not their sum.
+// getCutoff keeps invariant E3. The two histories may have the same steps, so it takes the larger discount and not their sum.
 func (d *Deleter) getCutoff(rule directory.ExpiryRule, now hlc.Timestamp) hlc.Timestamp {
 	current, observed := d.loop.Directory, d.loop.Liveness.GetStepHistory()
+	step := d.loop.Liveness.GetClockStep()
 	skipped := max(
-		now.Sub(d.loop.Liveness.GetClockStep().DiscountTime(now, rule.Age)),
-		observed.SumSkippedTime(now, rule.Age),
-		current.GetClockSteps().Extend(observed).SumSkippedTime(now, rule.Age))
+		observed.SumSkippedTimeWith(step, now, rule.Age),
+		current.GetClockSteps().Extend(observed).SumSkippedTimeWith(step, now, rule.Age))
 	skipped += d.loop.Liveness.GetUnobservedLead(rule.Age) // An earlier release stores no small step without a rule.
 	return current.GetExpiryCutoff(rule, now, hlc.Step{End: now, Duration: skipped})
 }
