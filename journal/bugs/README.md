@@ -265,9 +265,12 @@ The [design decisions](../README.md) have their own index.
 - [A rollback of all nodes after slow syncs expired rows early](replication/rollback-after-slow-syncs-expires-rows-early.md)
 - [Slow syncs beside one wrong wall clock stepped cluster time](replication/slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md)
 - [One slewed clock shortened ages and retention periods](replication/slewed-clock-shortens-ages.md)
+- [A slewed node with an outage still expired rows early](replication/slewed-node-with-an-outage-expires-rows-early.md)
+- [A slew after a clock correction suspended expiry](replication/slew-after-a-correction-suspends-expiry.md)
 - [One fast wall clock after crashes made a new rule expire rows early](replication/fast-wall-clock-hides-the-steps-of-crashes.md)
 - [Restarts took seconds after many crashes](replication/restarts-take-seconds-after-many-crashes.md)
 - [A failover at the onset of a slow link took seconds](replication/failover-at-the-onset-of-a-slow-link.md)
+- [A leader with a slow link on slow disks kept its groups, and delayed aborts](replication/slow-link-on-slow-disks.md)
 - [Rows expired early if their rule was set after repeated crashes](replication/rows-expire-early-after-repeated-crashes.md)
 - [Slow disks refused commits whose timeout would have sufficed](transactions/slow-disks-refuse-commits.md)
 - [Brief jitter of a peer hid any later jitter or packet loss](replication/peer-jitter-counts-as-load.md)

@@ -21,7 +21,7 @@ The rank delay is commit 6a700ca6f, which the next one removes. It leaves the fi
 
 **Lapsing leases.** At 350 ms the election ended in time, but gets still took 8 to 9 s, also if the kill came 1 s later. Such a lease lapses during each heartbeat interval, and two rules missed that:
 
-- A read waited for the next promise only for the least round trip of the last 5 to 10 s. It now uses the recent one, up to 500 ms.
+- A read waited for the next promise only for the least round trip of the last 5 to 10 s. It now uses the recent one, [unless that exceeds a lease](slow-link-on-slow-disks.md).
 - A router's probes, 100 ms apart, all arrived during a lapse, so it refused calls at once. A leader that awaits a renewal now names itself.
 
 The first get then succeeds after 1.4 to 2.2 s.

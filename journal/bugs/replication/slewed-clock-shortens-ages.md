@@ -21,7 +21,7 @@ and every release discounts it from all ages. So an age follows the slowest cloc
 
 - A difference of rates below 0.02% counts as age, and so do the last 100 ms of a drift.
 - Each addition renews the whole sum. Nothing is added from 2 h on, or a clock that stays wrong would postpone garbage collection without limit. A slew of the documented maximum error of one hour fits.
-- Expiry takes the larger of this sum and that of the small steps, so a failover's step can count as age early in a slew.
+- Expiry took the larger of this sum and that of the small steps, which [was a bug](slewed-node-with-an-outage-expires-rows-early.md). So was [the renewal of an earlier correction](slew-after-a-correction-suspends-expiry.md).
 - Only nodes of this release measure the drift, and the fast node cannot.
 
 **Tests.** All cases of `TestSlewedClockAddsNoAge` failed without the fix. With the finder's script, no row expired early in two runs, and the history expired after 60.1 and 60.2 s.
