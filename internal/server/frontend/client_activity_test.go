@@ -23,8 +23,10 @@ func TestCallsWithOneClientIDShareTheirActivityWhileItIsInUse(t *testing.T) {
 	if second := activities.findActivity(makeContext(secondID), &connection); first == second || first.Shared == second.Shared {
 		t.Fatalf("two clients have the activities %p and %p, expected distinct ones", first, second)
 	}
-	for isStored := true; isStored; _, isStored = activities.clients.pointerByKey.Load(secondID) {
+	for hasConnection, hasClient := true, true; hasConnection || hasClient; {
 		runtime.GC()
+		_, hasConnection = activities.connections.pointerByKey.Load(activityKey{secondID, &connection})
+		_, hasClient = activities.clients.pointerByKey.Load(secondID)
 	}
 	if again := activities.findActivity(makeContext(firstID), &connection); again != first {
 		t.Errorf("a later call has activity=%p, expected %p", again, first)
