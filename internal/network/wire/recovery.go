@@ -89,7 +89,7 @@ type Progress struct {
 
 func (*Progress) GetKind() Kind { return KindProgress }
 
-// LimitStatus tells whether a transaction has been aborted at its blocking limit or idle limit. It only rises.
+// LimitStatus tells whether a transaction has been aborted at its blocking limit, idle limit or idle timeout. It only rises.
 type LimitStatus uint8
 
 // The values of LimitStatus.

@@ -20,8 +20,8 @@ import (
 //  2. The coordinator adds up the time between these reports, except while the transaction itself waits for the cluster.
 //  3. At the limit, or at the first report after the client has been idle for that long, it aborts the transaction.
 //  4. The retry has twice the limit, so that a slow transaction can finish, up to the setting max-blocking-time.
-//  5. The coordinator tells the leaseholders whether the transaction has reached its limit. If so, they give the
-//     first attempts that were queued behind it a shorter limit on their idle time.
+//  5. The coordinator tells the leaseholders whether the transaction has reached its limit or idle timeout. If so,
+//     they give the first attempts that were queued behind it a shorter limit on their idle time.
 
 // maxLimitDoublingCount takes the limit past parakvv1.MaxTimeout.
 const maxLimitDoublingCount = 10
@@ -100,12 +100,17 @@ func (t *transaction) checkIdleLimit(key []byte, idleLimit time.Duration) {
 	t.abortAtLimit(failure)
 }
 
-// abortAtLimit applies to either limit. The leaseholders need the status before the release of the locks.
-func (t *transaction) abortAtLimit(failure *parakvv1.Error) {
-	t.context.Metrics.Count(metrics.BlockingLimitReached)
+// reportLimitReached precedes the abort, because the leaseholders need the status before the release of the locks.
+func (t *transaction) reportLimitReached() {
 	for _, group := range t.blocking.blockedGroups {
 		t.sendLimitStatus(group, wire.LimitReached)
 	}
+}
+
+// abortAtLimit applies to either limit.
+func (t *transaction) abortAtLimit(failure *parakvv1.Error) {
+	t.context.Metrics.Count(metrics.BlockingLimitReached)
+	t.reportLimitReached()
 	t.connection.recordLimit(t.context.Now)
 	t.blocking.abortCount++
 	t.abort(failure)

@@ -365,6 +365,7 @@ func (t *transaction) tick(clusterTime hlc.Timestamp) {
 		t.abortAtConflictLimit()
 	case len(t.steps) == 0 && now >= t.getIdleDeadline():
 		t.context.Metrics.Count(metrics.TransactionTimedOut)
+		t.reportLimitReached()
 		t.abort(parakvv1.NewError(reasonUnavailable, "transaction %v was idle for longer than idle_timeout=%v", t.meta.ID, t.idleTimeout))
 	default:
 		t.checkWound()

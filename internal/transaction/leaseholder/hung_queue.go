@@ -36,8 +36,10 @@ type blockerState struct {
 type hungQueue struct {
 	// firstAbortAt and lastAbortAt are when the first and the last of them ended.
 	firstAbortAt, lastAbortAt time.Duration
-	// idleLimit is that of the next holder.
+	// idleLimit is that of the next holder, or zero until the holders have blocked the key for a whole limit.
 	idleLimit time.Duration
+	// blockedTime is what holders with a shorter idle timeout have used of the current limit.
+	blockedTime time.Duration
 }
 
 func (q hungQueue) hasExpired(now time.Duration) bool {
@@ -61,13 +63,21 @@ func (l *Leaseholder) recordAbortedBlocker(p *participant) {
 		return
 	}
 	limit := cmp.Or(inherited.idleLimit, min(pacing.InitialBlockingLimit, l.Context.Directory.Settings.MaxBlockingTime))
-	if now-p.firstReportedAt < limit-reportDelay {
-		return
+	queue := inherited
+	if queue.idleLimit == 0 {
+		queue.firstAbortAt = now
+	}
+	queue.lastAbortAt = now
+	queue.blockedTime += now - p.firstReportedAt
+	if queue.blockedTime >= limit-reportDelay {
+		queue.idleLimit, queue.blockedTime = max(limit/idleLimitDivisor, minIdleLimit), 0
+	} else if stored := l.hungQueues[string(p.reportedKey)]; p.limitStatus != wire.LimitReached || (stored != inherited && !stored.hasExpired(now)) {
+		return // The holder may not have hung, or the key has the queue of other holders.
 	}
 	if l.hungQueues == nil {
 		l.hungQueues = map[string]hungQueue{}
 	}
-	l.hungQueues[string(p.reportedKey)] = hungQueue{firstAbortAt: cmp.Or(inherited.firstAbortAt, now), lastAbortAt: now, idleLimit: max(limit/idleLimitDivisor, minIdleLimit)}
+	l.hungQueues[string(p.reportedKey)] = queue
 }
 
 func (l *Leaseholder) expireHungQueues() {

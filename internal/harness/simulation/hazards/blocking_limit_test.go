@@ -406,3 +406,32 @@ func TestAbortAtTheIdleLimitSparesTheOtherWaitersOfALiveConnection(t *testing.T)
 	unrelatedLock.awaitSuccess()
 	unrelated.submitCommit(makeAdd(bob, 1)).requireCommit()
 }
+
+func TestHungTransactionsWithAShortIdleTimeoutCostLittleEach(t *testing.T) {
+	const hungCount, maxDelayPerHolder = 30, 70 * time.Millisecond
+	for _, idleTimeout := range []time.Duration{780 * time.Millisecond, 500 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(idleTimeout.String(), func(t *testing.T) {
+			s := startScript(t)
+			s.queueLockingReads(hungCount, func(index int) *transaction {
+				open := s.beginAtAnyCoordinator(index)
+				open.begin.IdleTimeoutMicroseconds = uint64(idleTimeout.Microseconds())
+				return open
+			})
+			s.submitBatch(s.rival, makeTransfer(10)...).requireLatency(blockingLimit, 2*blockingLimit+hungCount*maxDelayPerHolder)
+		})
+	}
+}
+
+func TestOneShortIdleTimeoutShortensNoLimitOfItsWaiters(t *testing.T) {
+	s := startScript(t)
+	queue := s.queueLockingReads(3, func(index int) *transaction {
+		open := s.beginTransaction(s.coordinator, alice)
+		if index == 0 {
+			open.begin.IdleTimeoutMicroseconds = uint64((blockingLimit / 2).Microseconds())
+		}
+		return open
+	})
+	queue[1].awaitSuccess()
+	s.runFor(blockingLimit * 3 / 4)
+	queue[1].submitCommit(makeAdd(alice, 1)).requireCommit()
+}
