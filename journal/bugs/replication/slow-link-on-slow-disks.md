@@ -29,7 +29,7 @@ A commit that is sent before its coordinator learns of the lapse still waits for
 
 The leader asks for promises until its least round trip of 5 to 10 s exceeds a lease, so its followers elect nobody. It does not count as slow, because the congestion delay, twelve times the lag of the disks, excuses its link.
 
-Commit REJECTED stops the requests after five late replies, and the next commit removes it. In the simulation, a get then took under 1 s instead of 8 s. But a backlog of 3 s on all links caused an election,
+Commit b9c93e598 stops the requests after five late replies, and the next commit removes it. In the simulation, a get then took under 1 s instead of 8 s. But a backlog of 3 s on all links caused an election,
 and [lease moves sustain a backlog](lease-moves-sustain-a-backlog.md). `TestBacklogOnAllLinksBesideSlowDisksMovesNoLease` fails with that commit.
 
 A leader sees the same round trips in both cases. Only its followers know whether their own link is fast, and no message carries that.
