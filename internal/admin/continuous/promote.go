@@ -120,6 +120,9 @@ func (r *replay) selectFinalLimit(ctx context.Context, options PromoteOptions) (
 		for err == nil && r.row.exists() && r.row.Position < r.row.Target {
 			err = r.waitForOtherProcess(ctx)
 		}
+		if err == nil && r.row.exists() {
+			_, _, err = r.row.selectLimit(kindPromotion, r.row.Position)
+		}
 		return r.row.Position, err
 	}
 	r.source, err = openOrigin(ctx, r.backupID, r.row.Origin, options)

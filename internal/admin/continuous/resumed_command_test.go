@@ -89,6 +89,18 @@ func TestOnlyTheSameKindOfCommandOpensAnInterruptedRestore(t *testing.T) {
 	target.checkEqualsSource(p.testCluster, until)
 }
 
+func TestPromotionWithoutTheBackupRefusesAnInterruptedRestoreUntil(t *testing.T) {
+	p, target := startPrimary(t, ArchiveOptions{}), startCluster(t, 0)
+	until := p.commitAndArchive()
+	target.interruptRestore(p.store, RestoreOptions{Until: until})
+	testcheck.CheckErrorText(t, target.startFollower(p.store).wait(), "the cluster is no standby")
+	_, err := Promote(t.Context(), target.Cluster, PromoteOptions{})
+	testcheck.CheckErrorText(t, err, "unfinished `parakv restore --until")
+	target.requireClosed()
+	testcheck.RequireNoError(t, target.restoreUntil(p.store, until))
+	target.checkEqualsSource(p.testCluster, until)
+}
+
 func TestPromotionOfAnOpenClusterComparesItWithTheLocation(t *testing.T) {
 	p, other, standby := startPrimary(t, ArchiveOptions{}), startPrimary(t, ArchiveOptions{}), startCluster(t, 0)
 	standby.loadStandby(p.store)
