@@ -91,6 +91,9 @@ func newBackupChangesCommand() *cobra.Command {
 			return err
 		}
 		source, err := continuous.OpenSource(command.Context(), store)
+		if err == nil {
+			err = source.CheckPositionOrigin(command.Context(), after)
+		}
 		if err != nil {
 			return fmt.Errorf("location=%q: %w", arguments[0], err)
 		}

@@ -96,3 +96,23 @@ func TestRestoredClusterRefusesALaterSnapshotOfItsSource(t *testing.T) {
 		t.Errorf("read_timestamp=%d of the source: error=%v, expected ErrHistoryExpired", timestamp, err)
 	}
 }
+
+func TestBackupRefusesThePositionsOfARestoredCluster(t *testing.T) {
+	p, target := startPrimary(t, ArchiveOptions{}), startCluster(t, 0)
+	at := p.commitAndArchive()
+	testcheck.RequireNoError(t, target.restoreUntil(p.store, at))
+	foreign := target.collectPositions(at)
+	own := p.collectPositions(foreign[len(foreign)-1])
+	p.commitAndArchive()
+	source := openSource(t, p.store)
+	for _, position := range append(own, at, at-1, foreign[0]|4095) {
+		testcheck.RequireNoError(t, source.CheckPositionOrigin(t.Context(), position))
+	}
+	for _, position := range foreign {
+		testcheck.CheckErrorText(t, source.CheckPositionOrigin(t.Context(), position), "was not issued by the backup's cluster_id=")
+	}
+	// A commit is a valid position whatever its node bits are.
+	source.manifest.RecoveryPoint = source.manifest.RecoveryPoint&^4095 - 2048
+	source.manifest.Snapshots[0].Timestamp |= 4095
+	testcheck.RequireNoError(t, source.CheckPositionOrigin(t.Context(), at))
+}
