@@ -115,6 +115,18 @@ func TestClientsAcceptOnlyUnrevokedNodes(t *testing.T) {
 		return e.subject.startDriver(e, config)
 	}
 	cases["accepts/hostName"] = func(e environment) { e.runRequest(connectByName(e), makeGet(e.prefix)) }
+	for name, host := range map[string]string{"compressedIPv6": "::1", "uncompressedIPv6": "0:0:0:0:0:0:0:1"} {
+		cases["accepts/"+name] = func(e environment) {
+			listener, err := net.Listen("tcp", "[::1]:0")
+			if err != nil {
+				e.Skipf("the case needs the loopback address ::1: %v", err)
+			}
+			listener.Close()
+			config, _ := e.startServer(serverIdentity{role: node, address: "::1"}, callTimeout)
+			config.Endpoints[0] = strings.Replace(config.Endpoints[0], "::1", host, 1)
+			e.runRequest(e.subject.startDriver(e, config), makeGet(e.prefix))
+		}
+	}
 	for name, call := range map[string]string{"silentAddressesOfAHostName": "pass_silent_addresses", "failedAddressOfAHostName": "leave_failed_address"} {
 		cases[name] = func(e environment) {
 			e.requireLanguage("python")
@@ -225,6 +237,9 @@ func (e environment) startServer(identity serverIdentity, timeout time.Duration)
 		}
 		return certificates[handshakeIndex%int64(len(certificates))], nil
 	}}}
+	if identity.address == "::1" {
+		proxy.ListenAddress = "[::1]:0"
+	}
 	address := proxy.start(e, makeConfig(e.cluster).Endpoints[0])
 	return driverConfig{Endpoints: []string{address}, TLSDirectory: clientDirectory, TimeoutMilliseconds: timeout.Milliseconds()}, proxy
 }

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -13,6 +14,8 @@ import (
 type tcpProxy struct {
 	// BytesPerSecond, if not zero, limits each direction of each connection.
 	BytesPerSecond int
+	// ListenAddress is 127.0.0.1:0 if it is empty.
+	ListenAddress string
 	// TLS, if not nil, makes the proxy terminate TLS.
 	TLS    *tls.Config
 	target atomic.Pointer[string]
@@ -25,7 +28,7 @@ type tcpProxy struct {
 // start returns the proxy's address.
 func (p *tcpProxy) start(t testing.TB, target string) string {
 	p.setTarget(t.Context(), target)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", cmp.Or(p.ListenAddress, "127.0.0.1:0"))
 	checkNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() {

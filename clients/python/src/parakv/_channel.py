@@ -159,8 +159,9 @@ class Channel:
         trusted_pem = "".join(server.certificate_pem for server in self._servers).encode()
         credentials = grpc.ssl_channel_credentials(trusted_pem, self._identity.key_pem, self._identity.certificate_pem)
         # The override is also the server name of the handshake, which has no port.
-        host, _ = split_endpoint(self._endpoint)
-        name_options = [("grpc.ssl_target_name_override", host), ("grpc.default_authority", self._endpoint)]
+        host, port = split_endpoint(self._endpoint)
+        authority = f"[{host}]:{port}" if ":" in host else self._endpoint
+        name_options = [("grpc.ssl_target_name_override", host), ("grpc.default_authority", authority)]
         return grpc.secure_channel(self._address, credentials, [*_CHANNEL_OPTIONS, *name_options])
 
     def _send_call(self, call: Call, metadata: list[tuple[str, str]]) -> None:

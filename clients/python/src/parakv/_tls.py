@@ -37,9 +37,12 @@ class Verification(NamedTuple):
 
 
 def split_endpoint(endpoint: str) -> tuple[str, str]:
-    """Return the host, without the brackets of an IPv6 address, and the port."""
+    """Return the host and the port. An IPv6 address is in canonical form, because grpcio compares it as text."""
     host, _, port = endpoint.rpartition(":")
-    return host.strip("[]"), port
+    host = host.strip("[]")
+    with suppress(OSError):
+        host = socket.inet_ntop(socket.AF_INET6, socket.inet_pton(socket.AF_INET6, host))
+    return host, port
 
 
 class TlsIdentity:
