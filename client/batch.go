@@ -82,6 +82,7 @@ func (db *DB) attemptBatch(ctx context.Context, state *attemptState, operations 
 	if err != nil {
 		return CommitResult{}, err
 	}
+	connection.refreshClock(ctx, state.deadline)
 	if err := db.beginCommit(); err != nil {
 		return CommitResult{}, err
 	}

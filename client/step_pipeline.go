@@ -142,6 +142,7 @@ func (p *stepPipeline) begin(ctx context.Context, recordKey []byte, step *parakv
 	if err != nil {
 		return err
 	}
+	connection.refreshClock(ctx, p.deadline)
 	p.connection, p.id = connection, connection.createTransactionID(recordKey, p.deadline)
 	connection.openTransactionCount.Add(1)
 	p.markEnded = sync.OnceFunc(func() { connection.openTransactionCount.Add(-1) })

@@ -184,6 +184,7 @@ func (t *Transaction) sendCommit(ctx context.Context) (err error) {
 	var sendDeadline time.Time
 	// Without writes, a commit is never ambiguous.
 	if len(t.writtenKeys) > 0 {
+		connection.refreshClock(ctx, deadline)
 		if sendDeadline, err = connection.computeSendDeadline(deadline); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,10 @@ var monotonicOrigin = time.Now()
 // observe.
 type clusterClock struct {
 	offsetMicroseconds atomic.Int64
+	// observedMicroseconds is readSlowedMicroseconds at the latest frame.
+	observedMicroseconds atomic.Int64
+	// nextFrame is nil unless a call waits in refreshClock. The next observe closes it.
+	nextFrame atomic.Pointer[chan struct{}]
 }
 
 func readSlowedMicroseconds() int64 {
@@ -23,9 +28,35 @@ func readSlowedMicroseconds() int64 {
 
 // observe keeps the highest bound, because a frame may have been delayed.
 func (c *clusterClock) observe(clusterTime uint64) {
-	offset := int64(clusterTime>>parakvv1.TimestampNodeBits) - readSlowedMicroseconds()
+	now := readSlowedMicroseconds()
+	offset := int64(clusterTime>>parakvv1.TimestampNodeBits) - now
 	if offset > c.offsetMicroseconds.Load() {
 		c.offsetMicroseconds.Store(offset)
+	}
+	c.observedMicroseconds.Store(now)
+	if c.nextFrame.Load() != nil {
+		close(*c.nextFrame.Swap(nil))
+	}
+}
+
+// refreshClock pings if the latest frame is older than the time until deadline. The bound falls behind by 10% of that
+// age, which a commit loses from its timeout. An old bound is still safe, so the wait is at most about that loss.
+func (c *connection) refreshClock(ctx context.Context, deadline time.Time) {
+	age, remaining := time.Duration(readSlowedMicroseconds()-c.clock.observedMicroseconds.Load())*time.Microsecond, time.Until(deadline)
+	if age <= remaining || remaining < parakvv1.MinCommitTimeout+c.roundTripMeter.getEstimate() {
+		return
+	}
+	created := make(chan struct{})
+	c.clock.nextFrame.CompareAndSwap(nil, &created)
+	nextFrame := c.clock.nextFrame.Load()
+	if nextFrame == nil {
+		return // A frame has just arrived.
+	}
+	c.requestPing()
+	select {
+	case <-*nextFrame:
+	case <-time.After(min(age/10, remaining/4)):
+	case <-ctx.Done():
 	}
 }
 

@@ -16,5 +16,5 @@ The Go client's bound now only decays, so nothing accumulates. Python and TypeSc
 **Test.** `TestDeadlineOfAnIDPassesWithinTheTimeoutOnASlowClusterClock` now has the limit for such a slew, and failed in Python and TypeScript without the fix. `TestBatchIDNamesItsNodeRecordKeyAndDeadline` has Go's share.
 The finder's script passes.
 
-**Cost and limit.** A commit has 90% of its timeout instead of 98%, and on an idle Go connection up to 50 ms less instead of 10.
+**Cost and limit.** A commit has 90% of its timeout instead of 98%. Idle Go connections needed [a further fix](short-commits-fail-on-idle-connections.md).
 Rates that differ by over 10%, as with opposite slews in the client and in all nodes, count as frozen clocks. `GetOutcome` stays final.

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
+)
+
+// The lag of a connection's clock is subtracted from the timeout of its next commit.
+func TestShortCommitOnAnIdleConnectionHasTheMinimumTimeout(t *testing.T) {
+	const timeout, interval = 35 * time.Millisecond, 5 * time.Millisecond
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		db := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout})
+		for intervalCount := range 120 {
+			for range intervalCount {
+				cluster.clusterMicroseconds.Add(uint64(interval.Microseconds()))
+				time.Sleep(interval)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			testcheck.RequireNoError(t, dropValue(db.Put(ctx, keyA, someValue)))
+			cancel()
+			requests := cluster.listRequests(isAnyRequest)
+			id := decodeID(t, requests[len(requests)-1].GetCommitBatch().TransactionId)
+			if remaining := time.Duration(id.DeadlineMicroseconds-cluster.clusterMicroseconds.Load()) * time.Microsecond; remaining < parakvv1.MinCommitTimeout {
+				t.Fatalf("remaining_time=%v of timeout=%v after idle_time=%v is below min_commit_timeout=%v", remaining, timeout, time.Duration(intervalCount)*interval, parakvv1.MinCommitTimeout)
+			}
+		}
+	})
+}

@@ -1,0 +1,17 @@
+# Short commits failed on idle connections of the Go client
+
+**Found by** models that wrote none of the code, checking the [fix for slewed clocks](slewed-clock-lets-a-commit-land-late.md). No release had the bug.
+
+**Symptom.** After idle times of up to 2.5 s, 26 of 80 commits with a timeout of 50 ms failed as unavailable, and none with v0.2.1's client. Python and TypeScript were unaffected.
+
+**Cause.** A connection's bound of cluster time falls behind by 10% of the time since its last frame, which is up to 50 ms between idle pings. The commit's deadline was earlier by as much.
+A retry goes to another node, whose connection was as idle.
+
+**Fix.** As in the other clients, a commit or a first step renews a bound that is older than its remaining timeout. It pings, and waits for at most a quarter of that timeout.
+
+**Rejected.** A ping every 100 ms restored the commits with 50 ms, but costs five times the idle frames, and its lag of 10 ms is too much for 35 ms.
+
+**Test.** `TestShortCommitOnAnIdleConnectionHasTheMinimumTimeout` failed without the fix. On three processes with their data in memory, all 80 commits then succeeded with each of 35, 40, 50 and 100 ms.
+v0.2.1's client committed 57 with 35 ms. With 20 ms, no client of either release commits, because that is `min_commit_timeout`.
+
+**Cost.** One more round trip for a commit whose timeout is below the idle time of its connection, and so below about 500 ms.
