@@ -409,8 +409,10 @@ The [design decisions](../README.md) have their own index.
 - [Python committed twice after an error in a signal handler](clients/python-commits-twice-after-a-handler-error.md)
 - [A Python or TypeScript batch committed after its ambiguous error](clients/id-deadline-outlasts-the-timeout.md)
 - [After a slew of the client's clock, a commit landed after its ambiguous error](clients/slewed-clock-lets-a-commit-land-late.md)
+- [Short commits failed on idle connections of the Go client](clients/short-commits-fail-on-idle-connections.md)
 - [A call that spanned a node's start committed in another cluster](clients/call-during-a-start-escapes-the-cluster-check.md)
 - [TypeScript with TLS failed on Node.js 26, and leaked sockets](clients/typescript-tls-and-its-libraries.md)
+- [Python with TLS failed on an uncompressed IPv6 address](clients/python-tls-fails-on-uncompressed-ipv6.md)
 - [The Python and TypeScript guides let a duplicate look declined](clients/guides-omit-that-a-read-passes-a-failed-condition.md)
 - [Python reported an uncommitted transaction as committed](clients/empty-response-counts-as-a-result.md)
 - [Open transactions exhausted a proxy's streams](clients/open-transactions-exhaust-a-proxys-streams.md)
@@ -485,6 +487,8 @@ The [design decisions](../README.md) have their own index.
 - [A backup that was resumed after a denial omitted the expiry rules](backup/denied-backup-omits-expiry-rules.md)
 - [A paused follower set removed expiry rules on the promoted cluster](backup/paused-follower-sets-removed-rules.md)
 - [A restore or promotion opened at the limit of an earlier command](backup/resumed-restore-keeps-another-limit.md)
+- [`promote --skip-backup` opened an interrupted `restore --until`](backup/skip-backup-opens-an-interrupted-restore.md)
+- [`backup changes` accepted the position of another cluster](backup/backup-changes-accepts-a-foreign-position.md)
 - [`promote` and `restore` reported success for a cluster that lacked their backup](backup/repeated-command-trusts-an-open-cluster.md)
 - [A standby dropped the intact segments before a damaged one](backup/standby-drops-intact-segments.md)
 - [A standby could not continue after a power loss of the backup's machine](backup/standby-stuck-after-lost-manifest.md)
