@@ -9,7 +9,7 @@ A retry goes to another node, whose connection was as idle.
 
 **Fix.** As in the other clients, a commit or a first step renews a bound that is older than its remaining timeout. It pings, and waits for at most a quarter of that timeout.
 
-**Rejected.** A ping every 100 ms restored the commits with 50 ms, but costs five times the idle frames, and its lag of 10 ms is too much for 35 ms.
+**Rejected.** A ping every 100 ms (`67f9b8ce5`) restored the commits with 50 ms, but costs five times the idle frames, and by calculation its lag of 10 ms is too much for 35 ms.
 
 **Test.** `TestShortCommitOnAnIdleConnectionHasTheMinimumTimeout` failed without the fix. On three processes with their data in memory, all 80 commits then succeeded with each of 35, 40, 50 and 100 ms.
 v0.2.1's client committed 57 with 35 ms. With 20 ms, no client of either release commits, because that is `min_commit_timeout`.
