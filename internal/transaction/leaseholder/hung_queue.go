@@ -5,13 +5,14 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lemonfield-pay/parakv/internal/base/hlc"
 	"github.com/lemonfield-pay/parakv/internal/base/pacing"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
 )
 
 // The workers of a client often hang for one cause, each after it has got its lock. Their blocking limits would run in
 // turn, at any number of coordinators. So each holder that blocks a key for its whole limit and is aborted there divides
-// the time for which the next one may be idle. That applies only to the transactions that were queued when the first
+// the time for which the next one may be idle. That applies only to the transactions that had begun when the first
 // one ended, so it cannot outlast them. See journal/bugs/transactions/hung-transactions-block-a-key-in-turn.md.
 
 const (
@@ -36,6 +37,8 @@ type blockerState struct {
 type hungQueue struct {
 	// firstAbortAt and lastAbortAt are when the first and the last of them ended.
 	firstAbortAt, lastAbortAt time.Duration
+	// firstAbortTimestamp is firstAbortAt in cluster time.
+	firstAbortTimestamp hlc.Timestamp
 	// idleLimit is that of the next holder, or zero until the holders have blocked the key for a whole limit.
 	idleLimit time.Duration
 	// blockedTime is what holders with a shorter idle timeout have used of the current limit.
@@ -46,10 +49,12 @@ func (q hungQueue) hasExpired(now time.Duration) bool {
 	return now-q.lastAbortAt > pacing.MaxBlockingReportGap
 }
 
-// findHungQueue returns the zero value unless p was queued behind a hung holder of key.
+// findHungQueue returns the zero value unless p was queued behind a hung holder of key, or its first attempt
+// had begun. The abort of that holder can fail the waiters of its connection, which return as retries.
 func (l *Leaseholder) findHungQueue(p *participant, key []byte) hungQueue {
 	queue := l.hungQueues[string(key)]
-	if p.since >= queue.firstAbortAt || queue.hasExpired(l.Context.Now) {
+	isLater := p.since >= queue.firstAbortAt && p.Transaction.Priority >= queue.firstAbortTimestamp
+	if isLater || queue.hasExpired(l.Context.Now) {
 		return hungQueue{}
 	}
 	return queue
@@ -65,7 +70,7 @@ func (l *Leaseholder) recordAbortedBlocker(p *participant) {
 	limit := cmp.Or(inherited.idleLimit, min(pacing.InitialBlockingLimit, l.Context.Directory.Settings.MaxBlockingTime))
 	queue := inherited
 	if queue.idleLimit == 0 {
-		queue.firstAbortAt = now
+		queue.firstAbortAt, queue.firstAbortTimestamp = now, l.Context.Clock.Peek()
 	}
 	queue.lastAbortAt = now
 	queue.blockedTime += now - p.firstReportedAt

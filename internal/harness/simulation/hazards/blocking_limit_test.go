@@ -435,3 +435,31 @@ func TestOneShortIdleTimeoutShortensNoLimitOfItsWaiters(t *testing.T) {
 	s.runFor(blockingLimit * 3 / 4)
 	queue[1].submitCommit(makeAdd(alice, 1)).requireCommit()
 }
+
+// The client sends no heartbeats, so its waiters fail after the first holder's abort. It retries each at once.
+func TestRetriedWaitersOfAHungHolderCostLittleEach(t *testing.T) {
+	const hungCount, maxDelayPerHolder = 30, 70 * time.Millisecond
+	s := startScript(t)
+	connection := s.coordinator.Connect()
+	queue := s.queueLockingReads(hungCount, func(int) *transaction { return s.beginOnConnection(connection, false) })
+	// This holder of another client keeps the transfer waiting until the retries have arrived.
+	makeGetStep(true, alice)(s.beginTransaction(s.observer, alice))
+	s.runFor(10 * time.Millisecond)
+	transfer := s.submitBatch(s.rival, makeTransfer(10)...)
+	retryCount := 0
+	for !transfer.IsDone() {
+		s.runFor(time.Millisecond)
+		for index, open := range queue {
+			if !open.IsDone() || open.awaitResponse().GetError() == nil {
+				continue
+			}
+			retry := s.beginOnConnection(connection, false)
+			retry.begin.Options = &parakvv1.TransactionOptions{Priority: open.awaitResponse().GetError().Priority}
+			retry.call = makeGetStep(true, alice)(retry)
+			queue[index] = retry
+			retryCount++
+		}
+	}
+	requireEqual(s, "most waiters were retried", retryCount > hungCount/2, true)
+	transfer.requireLatency(blockingLimit, 2*blockingLimit+hungCount*maxDelayPerHolder)
+}
