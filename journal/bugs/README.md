@@ -100,6 +100,8 @@ The [design decisions](../README.md) have their own index.
 - [Continuous lease moves starved scans of busy keys](transactions/lease-moves-starve-scans.md)
 - [The conflict limit outlasted its conflicts by over 2 s](transactions/conflict-limit-ends-late.md)
 - [A rollback after a long lock wait aborted slow transactions in its queue](transactions/rollback-counts-as-a-hung-holder.md)
+- [Hung transactions with a short idle timeout blocked a key in turn](transactions/short-idle-timeouts-block-a-key-in-turn.md)
+- [Hung Python transactions still blocked a key in turn](transactions/retried-waiters-block-a-key-in-turn.md)
 - [The short idle limit aborted other waiters of a live client](transactions/idle-limit-aborts-unrelated-waiters.md)
 - [Scans of 20 rows on a busy account took seconds](transactions/small-scans-of-a-busy-account-take-seconds.md)
 - [Scans of 20 rows timed out long after a failover](transactions/small-scans-time-out-after-a-failover.md)

@@ -38,3 +38,4 @@ so by that rate a timeout of 10 s ends behind about 150. A retry that hangs agai
 
 The fix had two: [a rollback counted as an abort at the limit](rollback-counts-as-a-hung-holder.md), and
 [the short limit aborted other waiters of a live client](idle-limit-aborts-unrelated-waiters.md).
+It also missed [holders with a short idle timeout](short-idle-timeouts-block-a-key-in-turn.md) and [retried waiters](retried-waiters-block-a-key-in-turn.md).
