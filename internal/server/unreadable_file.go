@@ -38,25 +38,47 @@ func (s *Server) classifyUnreadableFile(ctx context.Context, cause error) error 
 }
 
 // shouldKeepUnreadableRows reports whether a node with an unreadable table exits, instead of giving up all its rows for good.
-// It does so only for a possible last copy, and only while no group needs its vote.
+// It does so for a possible last copy, unless a group is known to need its vote.
 func (s *Server) shouldKeepUnreadableRows(ctx context.Context) bool {
 	cached, err := s.dataDirectory.readPeerCache()
-	return err == nil && !cached.IsRedundant && errors.Is(s.checkClusterWithoutNode(ctx), errLastCopy)
+	if err != nil || cached.IsRedundant {
+		return false
+	}
+	report, err := s.collectPeerReport(ctx, cached.Addresses)
+	return err != nil || !isVoteNeeded(report, cached.ID, s.address)
 }
 
-// checkClusterWithoutNode asks the nodes of the peer cache for the state of their cluster. The error matches errLastCopy only if that is intact.
+// isVoteNeeded reports whether the member at ownAddress has a replica of an unavailable group, and another replica of that group is up.
+func isVoteNeeded(report *clusterstatus.Report, clusterID uint64, ownAddress string) bool {
+	index := slices.IndexFunc(report.Nodes, func(member clusterstatus.Node) bool { return member.Address == ownAddress })
+	if index < 0 || report.ClusterID != fmt.Sprintf("%016x", clusterID) {
+		return false
+	}
+	ownID := report.Nodes[index].NodeID
+	return slices.ContainsFunc(report.UnavailableGroups, func(group clusterstatus.Group) bool {
+		isRunningPeer := func(nodeID uint32) bool { return nodeID != ownID && !slices.Contains(group.DownNodeIDs, nodeID) }
+		return slices.Contains(group.ReplicaNodeIDs, ownID) && slices.ContainsFunc(group.ReplicaNodeIDs, isRunningPeer)
+	})
+}
+
+// collectPeerReport asks the other nodes among addresses for the state of their cluster.
+func (s *Server) collectPeerReport(ctx context.Context, addresses []string) (*clusterstatus.Report, error) {
+	pool := &adminclient.Pool{Credentials: s.credentials}
+	defer pool.Close()
+	peerAddresses := slices.DeleteFunc(addresses, func(address string) bool { return address == s.address })
+	if len(peerAddresses) == 0 {
+		return nil, errors.New("the peer cache lists no other node")
+	}
+	return clusterstatus.Collect(ctx, pool, peerAddresses, 0)
+}
+
+// checkClusterWithoutNode returns nil if the cluster of the peer cache needs neither the vote nor any row of this node.
 func (s *Server) checkClusterWithoutNode(ctx context.Context) error {
 	cached, err := s.dataDirectory.readPeerCache()
 	if err != nil {
 		return err
 	}
-	pool := &adminclient.Pool{Credentials: s.credentials}
-	defer pool.Close()
-	peerAddresses := slices.DeleteFunc(cached.Addresses, func(address string) bool { return address == s.address })
-	if len(peerAddresses) == 0 {
-		return errors.New("the peer cache lists no other node")
-	}
-	report, err := clusterstatus.Collect(ctx, pool, peerAddresses, 0)
+	report, err := s.collectPeerReport(ctx, cached.Addresses)
 	if err != nil {
 		return err
 	}

@@ -29,3 +29,22 @@ func TestOnlyAnIntactClusterAllowsTheQuarantineOfAnUnreadableFile(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyAnUnavailableGroupOfTheNodeNeedsItsVote(t *testing.T) {
+	for name, test := range map[string]struct {
+		groups   []clusterstatus.Group
+		expected bool
+	}{
+		"no unavailable group": {},
+		"other group":          {groups: []clusterstatus.Group{{ReplicaNodeIDs: []uint32{2, 3, 4}, DownNodeIDs: []uint32{2, 4}}}},
+		"no running peer":      {groups: []clusterstatus.Group{{ReplicaNodeIDs: []uint32{1, 2, 3}, DownNodeIDs: []uint32{1, 2, 3}}}},
+		"one running peer":     {groups: []clusterstatus.Group{{ReplicaNodeIDs: []uint32{1, 2, 3}, DownNodeIDs: []uint32{1, 2}}}, expected: true},
+	} {
+		report := &clusterstatus.Report{ClusterID: "0000000000000001", UnavailableGroups: test.groups, Nodes: []clusterstatus.Node{
+			{NodeID: 1, Address: "own"}, {NodeID: 2, Address: "peer", State: clusterstatus.NodeStateUnreachable},
+		}}
+		if isNeeded := isVoteNeeded(report, 1, "own"); isNeeded != test.expected {
+			t.Errorf("%s: is_needed=%t, expected %t", name, isNeeded, test.expected)
+		}
+	}
+}

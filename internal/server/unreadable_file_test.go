@@ -185,11 +185,22 @@ func stopClusterWithUncomparedNode(t *testing.T) (*servertest.Cluster, string) {
 
 func TestUncomparedNodeKeepsItsDataDuringReadErrors(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"segment", "table"} {
+	for _, name := range []string{"segment", "table", "table beside a stopped node"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, tablePath := stopClusterWithUncomparedNode(t)
-			config := makeFileUnreadable(cluster, 0, map[string]string{"segment": ".segment", "table": filepath.Base(tablePath)}[name])
+			namePart := filepath.Base(tablePath)
+			switch name {
+			case "segment":
+				namePart = ".segment"
+			case "table beside a stopped node":
+				// The new node shares the zone of node 0, so every group serves without both.
+				index, err := cluster.AddNode()
+				requireNoError(t, err)
+				connectNode(t, cluster.Endpoints[index]).requireValue([]byte("other"), "v")
+				requireNoError(t, cluster.StopNode(index))
+			}
+			config := makeFileUnreadable(cluster, 0, namePart)
 			requireNoError(t, cluster.RestartNode(0))
 			for hasFailed := false; !hasFailed; {
 				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)

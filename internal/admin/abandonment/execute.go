@@ -27,8 +27,8 @@ func (p *Plan) CheckReleases() error {
 	if len(p.OutdatedNodeIDs) == 0 {
 		return nil
 	}
-	return fmt.Errorf("node %s runs v0.1.1 or earlier, so a backup, a standby or a consumer of the change feed could combine lost commits with later ones; "+
-		"first restart it with this release", clusterstatus.FormatNodeIDs(p.OutdatedNodeIDs))
+	return fmt.Errorf("node %s runs v0.1.1 or earlier, or v0.1.2 or v0.2.1 at cluster version 1, so a reader could combine lost commits with later ones, "+
+		"at once or after a rollback; first restart it with this release", clusterstatus.FormatNodeIDs(p.OutdatedNodeIDs))
 }
 
 // Execute calls every node that is up, in two phases. A node that returned in between could

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
 	"github.com/lemonfield-pay/parakv/internal/base/buildinfo"
+	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 )
 
 // lostRowsSign is the loss sign of a node with clusterstatus.Node.HasLostRows.
@@ -38,7 +39,7 @@ type Plan struct {
 	OtherDownNodeIDs []uint32 `json:"other_down_node_ids"`
 	// ResumesSystemGroup is set if that is one of the resumed groups. Directory changes then wait for OtherDownNodeIDs.
 	ResumesSystemGroup bool `json:"resumes_system_group"`
-	// OutdatedNodeIDs are running nodes of v0.1.1 or earlier, which would continue feeds and snapshots across the abandonment.
+	// OutdatedNodeIDs are running nodes that would continue feeds or snapshots across the abandonment, at once or after a rollback.
 	OutdatedNodeIDs []uint32 `json:"outdated_node_ids,omitempty"`
 	// IsRecordPending is as in parakvv1.AbandonNodeResponse, for any node. Execute sets it.
 	IsRecordPending bool `json:"is_record_pending,omitempty"`
@@ -128,7 +129,7 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 		switch {
 		case node.State == clusterstatus.NodeStateUp:
 			p.upAddresses = append(p.upAddresses, node.Address)
-			if isOutdatedRelease(node.Version) {
+			if isOutdatedRelease(node.Version, clusterversion.Version(report.ClusterVersion)) {
 				p.OutdatedNodeIDs = append(p.OutdatedNodeIDs, node.NodeID)
 			}
 			if slices.Contains(survivorIDs, node.NodeID) {
@@ -142,9 +143,16 @@ func MakePlan(report *clusterstatus.Report, nodeIDs []uint32) *Plan {
 }
 
 // isOutdatedRelease takes a buildinfo.GetVersion. Builds before v0.1.0 cannot run beside a later one.
-func isOutdatedRelease(version string) bool {
-	release := buildinfo.ParseRelease(version)
-	return release == "v0.1.0" || release == "v0.1.1"
+func isOutdatedRelease(version string, activeVersion clusterversion.Version) bool {
+	switch buildinfo.ParseRelease(version) {
+	case "v0.1.0", "v0.1.1":
+		return true
+	case "v0.1.2", "v0.2.1":
+		// They raise no history horizon, which is all that ends a read at a converted time after a rollback to v0.1.1.
+		return !activeVersion.HasGate(clusterversion.HistoryTimes)
+	default:
+		return false
+	}
 }
 
 // addSurvivor ignores the signs in the log of a node whose replicas in these groups were confirmed since.

@@ -86,7 +86,7 @@ func TestPlanReportsASurvivorWithTheOnlyCopyOfRows(t *testing.T) {
 }
 
 func TestPlanWithARunningNodeOfAnOutdatedReleaseCallsNoNode(t *testing.T) {
-	for version, isOutdated := range map[string]bool{"v0.1.0": true, "v0.1.1": true, "v0.1.1+1a2b3c4.dirty": true, "v0.1.2": false, "v0.1.10": false, buildinfo.GetVersion(): false} {
+	for version, isOutdated := range map[string]bool{"v0.1.0": true, "v0.1.1": true, "v0.1.1+1a2b3c4.dirty": true, "v0.1.2": true, "v0.2.0": false, "v0.2.1+c28a5b4": true, "v0.1.10": false, buildinfo.GetVersion(): false} {
 		report := makeReport()
 		report.Nodes[0].Version, report.Nodes[1].Version = "v0.1.1", version
 		plan := MakePlan(report, []uint32{1})
@@ -101,5 +101,13 @@ func TestPlanWithARunningNodeOfAnOutdatedReleaseCallsNoNode(t *testing.T) {
 			t.Errorf("version=%s: error=%v, expected a refusal that names node 2", version, err)
 		}
 		pool.Close()
+	}
+}
+
+func TestFinalizedClusterAbandonsBesideAReleaseWithoutARollbackHorizon(t *testing.T) {
+	report := makeReport()
+	report.ClusterVersion, report.Nodes[1].Version = 2, "v0.2.1"
+	if err := MakePlan(report, []uint32{1}).CheckReleases(); err != nil {
+		t.Error(err)
 	}
 }

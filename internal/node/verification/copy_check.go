@@ -197,8 +197,9 @@ func (s *copyStep) compareRows() {
 			listings[copyIndex].deletionHorizon = min(ownState.Horizons.Deletion, s.Since)
 		}
 		if !s.responses[copyIndex].hasDisputes && !s.responses[referenceIndex].hasDisputes {
-			if s.KeepsUnlistedKeys {
-				listings[copyIndex].keptBelow = s.Since
+			// Since is at the oldest lock before the gap, so the copy may have had later commits too. A new replica had none.
+			if s.KeepsUnlistedKeys && s.Since > 0 {
+				listings[copyIndex].keptBelow = hlc.MaxTimestamp
 			}
 			// The reference's own check shows which of its rows are disputes.
 			if referenceState.HasRowGaps {

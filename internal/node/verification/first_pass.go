@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ type firstPasses struct {
 	// isBusy is set during a listing or a pass, and for good once no replica is uncompared.
 	isBusy        bool
 	nextListingAt time.Duration
+	// voters has those of each uncompared group, as of the latest listing.
+	voters map[kv.GroupID][]kv.ReplicaID
 	// stalledPasses continue when their group is selected again.
 	stalledPasses map[firstPassKey]*pass
 	// isFinished has the passes with a silent node that have covered all keys.
@@ -27,16 +30,24 @@ type firstPassKey struct {
 // selectFirstPass leaves out a suspected voter once, because the leaseholder may lack a row that the other voter has (V15).
 // isBlocked is set if the selected pass includes a suspected node.
 func (v *Verifier) selectFirstPass(group kv.GroupID) (key firstPassKey, isBlocked bool) {
-	var suspectedNodes []kv.NodeID
-	for _, id := range v.loop.Directory.Groups[group].Replicas {
-		if id.Node() != v.loop.NodeID && v.loop.Liveness.IsSuspected(id.Node()) {
-			suspectedNodes = append(suspectedNodes, id.Node())
-		}
+	// During a move, the directory lists the destination instead of a voter. A pass includes that learner after a difference (V6).
+	suspectedNodes := v.listSuspectedNodes(v.firstPasses.voters[group])
+	if len(suspectedNodes) == 0 {
+		suspectedNodes = v.listSuspectedNodes(v.loop.Directory.Groups[group].Replicas)
 	}
 	if len(suspectedNodes) == 1 && !v.firstPasses.isFinished[firstPassKey{group, suspectedNodes[0]}] {
 		return firstPassKey{group, suspectedNodes[0]}, false
 	}
 	return firstPassKey{group: group}, len(suspectedNodes) > 0
+}
+
+func (v *Verifier) listSuspectedNodes(ids []kv.ReplicaID) (nodes []kv.NodeID) {
+	for _, id := range ids {
+		if id.Node() != v.loop.NodeID && v.loop.Liveness.IsSuspected(id.Node()) {
+			nodes = append(nodes, id.Node())
+		}
+	}
+	return nodes
 }
 
 // startFirstPassIfDue lists the groups before each pass, because the pass of any other node serves this one too.
@@ -46,17 +57,18 @@ func (v *Verifier) startFirstPassIfDue() {
 		return
 	}
 	f.isBusy = true
-	var groups []kv.GroupID
+	f.voters = map[kv.GroupID][]kv.ReplicaID{}
 	pendingHostCount, hasLearners := v.loop.HostCount, false
 	v.loop.PostToHosts(func(host *replica.Host) {
 		hostGroups, hostHasLearners := host.ListUncomparedGroups()
 		v.loop.Post(func() {
-			groups, hasLearners = append(groups, hostGroups...), hasLearners || hostHasLearners
+			maps.Copy(f.voters, hostGroups)
+			hasLearners = hasLearners || hostHasLearners
 			pendingHostCount--
 			switch {
 			case pendingHostCount > 0:
-			case len(groups) > 0:
-				v.runFirstPass(groups)
+			case len(f.voters) > 0:
+				v.runFirstPass(slices.Sorted(maps.Keys(f.voters)))
 			case hasLearners:
 				f.isBusy, f.nextListingAt = false, v.loop.Now+roundPause
 			}
@@ -67,7 +79,6 @@ func (v *Verifier) startFirstPassIfDue() {
 // runFirstPass selects one of groups. In random order, the nodes of a group share the work.
 func (v *Verifier) runFirstPass(groups []kv.GroupID) {
 	f := &v.firstPasses
-	slices.Sort(groups)
 	groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return int(group) >= len(v.loop.Directory.Groups) })
 	if len(groups) == 0 {
 		f.isBusy, f.nextListingAt = false, v.loop.Now+retryInterval

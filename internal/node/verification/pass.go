@@ -281,8 +281,9 @@ func (p *pass) recordDifference(plan *repairPlan) {
 	}
 	p.verdict.HasDifference, p.verdict.ObservedAt = true, loop.Clock.Now()
 	p.lacksDisputes = p.lacksDisputes || !p.verifier.recordsDisputes()
+	// An incomplete voter with an exhausted disk is replaced. A decision must not cause that, since the voter may have the last copy of a later row.
 	for index, id := range p.voters.ids {
-		if len(plan.additions[index]) > 0 && !slices.Contains(p.verdict.IncompleteReplicas, id) {
+		if plan.isIncomplete[index] && !slices.Contains(p.verdict.IncompleteReplicas, id) {
 			p.verdict.IncompleteReplicas = append(p.verdict.IncompleteReplicas, id)
 		}
 	}

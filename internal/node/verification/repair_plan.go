@@ -60,8 +60,10 @@ type repairPlan struct {
 	resolution Resolution
 	listings   []listing
 	// additions has the rows for each listing, in key order. A deletion thus precedes the versions that it hides.
-	additions  [][]mvcc.StoredRow
-	unresolved []Difference
+	additions [][]mvcc.StoredRow
+	// isIncomplete is set for each listing with an addition that follows from no Choice.
+	isIncomplete []bool
+	unresolved   []Difference
 	// unresolvedDisputes apply to every replica, and repairDisputes to each listing until it has its additions.
 	unresolvedDisputes []dispute.Dispute
 	repairDisputes     [][]dispute.Dispute
@@ -80,6 +82,7 @@ func planRepair(window mvcc.Window, end []byte, listings []listing, resolution R
 	plan := &repairPlan{
 		window: window, resolution: resolution, listings: listings, agreed: agreed,
 		additions: make([][]mvcc.StoredRow, len(listings)), repairDisputes: make([][]dispute.Dispute, len(listings)),
+		isIncomplete: make([]bool, len(listings)),
 	}
 	copiesByKey := map[string]rowCopies{}
 	for index, listed := range listings {
@@ -133,6 +136,9 @@ func (p *repairPlan) compareCopies(copies rowCopies) {
 		p.addDeletion(copies, rowcodec.AppendVersionKey(nil, key.Key, key.Timestamp+1))
 	default:
 		p.addUnresolved(copies, newest)
+	}
+	for index, rows := range p.additions {
+		p.isIncomplete[index] = p.isIncomplete[index] || choice == KeepNeither && len(rows) > additionCounts[index]
 	}
 	isUnresolved := len(p.unresolved) > unresolvedCount
 	// Replicas collect a deletion at different times, so one may still have that of a kept row.

@@ -73,13 +73,14 @@ func (r *Replica) mayDiffer() bool {
 // MayHaveLastCopy reports whether any replica may have a row that the other voters lack.
 func (h *Host) MayHaveLastCopy() bool { return slices.ContainsFunc(h.replicas, (*Replica).mayDiffer) }
 
-// ListUncomparedGroups returns the groups of the uncompared voters. hasLearners tells of further replicas, which a pass would omit.
-func (h *Host) ListUncomparedGroups() (groups []kv.GroupID, hasLearners bool) {
+// ListUncomparedGroups returns all voters of each group with an uncompared voter here. hasLearners tells of further replicas, which a pass would omit.
+func (h *Host) ListUncomparedGroups() (groups map[kv.GroupID][]kv.ReplicaID, hasLearners bool) {
+	groups = map[kv.GroupID][]kv.ReplicaID{}
 	for _, r := range h.replicas {
 		switch {
 		case !r.verification.isUncompared:
 		case slices.Contains(r.membership.Voters, r.id):
-			groups = append(groups, r.group)
+			groups[r.group] = slices.Clone(r.membership.Voters)
 		default:
 			hasLearners = true
 		}

@@ -38,6 +38,14 @@ On processes, the deletion kept its timestamp through the abandonment and a rest
 
 **Costs.** Within the retention after an abandonment, a restarted node reports the timestamp of an older, uncollected deletion until its next round of collection. The other cost is below.
 
+## A rollback after an abandonment beside v0.1.2 or v0.2.1
+
+A model that wrote none of the code showed the wrong rows again on a node that ran one of these releases during the abandonment. Neither raises its history horizon.
+At cluster version 1, `node abandon` now refuses while such a node runs, as it does for v0.1.1. `TestPlanWithARunningNodeOfAnOutdatedReleaseCallsNoNode` fails without that.
+
+The cost is a restart of each such node with this release during the outage. On three processes, the waiting survivor restarted, the command then succeeded, and v0.1.1 refused all 16 reads.
+The command of an earlier release lacks the check, and no command reaches a node that is down, so the [upgrade guide](../../../docs/guide/upgrades.md) has a step for those cases.
+
 ## What no fix can give an earlier release
 
 v0.1.1 cannot both refuse a time before the abandonment and report a deletion before that time. By its source:

@@ -15,6 +15,11 @@ On three processes, the row was back within 8 s, also beside a node of v0.1.1 or
 
 **Cost.** If a voter is down before the first comparison has ended, each upgraded node reads the group once more. A repaired replica avoids the lease until the third voter is back or replaced.
 
+## A pending move
+
+A model that wrote none of the code showed the wrong answer again while a move off the stopped voter was pending. The node looked for a suspected replica in the directory, which lists the destination instead.
+It now looks among the voters of its own replica first. `TestFirstComparisonRepairsARowWhileTheSourceOfAMoveIsDown` fails without that.
+
 ## Why the rest has no safe fix
 
 A read is still wrong if it precedes the pass, or if only the stopped voter has the row.

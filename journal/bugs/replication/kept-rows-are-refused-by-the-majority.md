@@ -41,6 +41,15 @@ Reading showed a second path. If one voter has yet to collect the deletion of a 
 That repair now adds none, since the replica serves nothing. `TestMissedDeletionIsADisputeOnlyOfAReplicaThatMayServe` fails without that. A node of v0.2.1 still takes both paths.
 The finder's script, with 20,000 deleted keys, now shows no refusal.
 
+## A stop beside an open transaction
+
+A model that wrote none of the code brought the refusals back with a node that stopped under load. The check of its copy exempted only the rows below its complete timestamp, which is its oldest lock.
+It had also kept the later commits of other transactions. Those became disputes, which ended V14 for all rows.
+
+The check now exempts every row of a replica that had rows before its gap, as a pass does. The threshold before the gap would be a tighter bound, but no store records it.
+The cost is that a newer row, which the copy's source has and its reference has lost, becomes a dispute only at the next pass, as an older one already did.
+`TestMajorityServesAKeptKeyThatWasWrittenAfterAnOpenLock` fails without the fix, and the finder's script passes with it.
+
 ## Why no rule is right for both histories
 
 Voter W has key K, and stops. In history A, a client deletes K, and the two others collect the deletion. In history B, an earlier release has lost K on those two, and they collect a deletion of another key that was written meanwhile.

@@ -66,6 +66,29 @@ func TestMajorityServesTheKeysThatAnUncomparedReplicaHasKept(t *testing.T) {
 	s.readFromEachReplica(func() { s.submitGet("bob/temporary").requireRows("bob/temporary=absent") })
 }
 
+// The lock keeps the complete timestamp of the replica below the version that it then keeps.
+func TestMajorityServesAKeptKeyThatWasWrittenAfterAnOpenLock(t *testing.T) {
+	s, lagging := startScriptWithEarlierStore(t, clusterversion.Initial)
+	open := s.beginTransaction(s.observer, "bob/locked")
+	open.submitWrites(makePut("bob/locked", "1")).awaitSuccess()
+	s.commitBatch(makePut("bob/temporary", "1"))
+	s.commitBatch(makeTransfer(1)...)
+	s.runFor(quietPeriod)
+	killHosts(lagging)
+	open.submitRollback().awaitSuccess()
+	s.fillGroup()
+	deletedAt := s.commitBatch(makeDelete("bob/temporary"))
+	for _, replica := range s.inspectReplicas(bob) {
+		s.waitUntil("the deletion is collected", func() bool { return replica.Host.GetHorizons().Deletion >= deletedAt })
+	}
+	s.restartHosts(lagging)
+	s.awaitEvent("digest_differed")
+	s.runFor(time.Second)
+	s.submitGet("bob/temporary").requireRows("bob/temporary=absent")
+	s.requireVerification(simulation.AllKeys, verification.KeepDeletions, 1, 0)
+	s.awaitClosedRowGaps(lagging)
+}
+
 // Until the leader responds, the two replicas with row gaps are each other's references.
 func TestSecondCatchUpMakesNoKeptRowADispute(t *testing.T) {
 	s, waiting := startScriptWithEarlierStore(t, clusterversion.Initial)
@@ -198,6 +221,31 @@ func TestFirstComparisonRepairsARowWhileAVoterIsDown(t *testing.T) {
 	s.restartHosts(absent)
 	s.waitUntil("the first pass", func() bool { return s.inspectReplica(bob, incomplete).VerifiedAt != 0 })
 	s.readFromEachReplica(func() { s.requireSuccess(s.checkSavings()) })
+}
+
+// The directory no longer lists the absent voter, which an uncompared group keeps.
+func TestFirstComparisonRepairsARowWhileTheSourceOfAMoveIsDown(t *testing.T) {
+	s := startScriptWithCollection(t)
+	s.setRepairDelay(s.rival, time.Hour)
+	s.commitStatements()
+	s.runFor(2 * shortRetention) // After a checkpoint, no replay restores the row.
+	incomplete, complete, absent := s.getInitialMembers(bob)
+	if complete.Zone == s.observer.Zone {
+		complete, absent = absent, complete
+	}
+	killHosts(absent)
+	incomplete.ClearRows(savingsSpan)
+	removeUncomparedMarks(incomplete, complete)
+	held := s.holdMessages(verificationMessages)
+	killHosts(incomplete, complete)
+	s.restartHosts(incomplete, complete)
+	s.listReplica(s.observer)
+	s.runFor(detectionPeriod)
+	held.dropMessages()
+	s.runFor(2 * stepTimeout)
+	requireEqual(s, "is_voter", containsHost(s.awaitLeaseholder(bob).Voters, absent.GetID()), true)
+	requireEqual(s, "has_repaired", s.countEvents("row_repaired") > 0, true)
+	s.requireSuccess(s.checkSavings())
 }
 
 // The dispute names all three voters, so it ends without a decision once they agree.

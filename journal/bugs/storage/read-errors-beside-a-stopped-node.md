@@ -1,0 +1,16 @@
+# Read errors cost the last copy of a row while an unrelated node was stopped
+
+**Found by** a model that wrote none of the code, testing the fix of [read errors](read-errors-quarantine-a-last-copy.md).
+
+**Symptom.** A node has the only copy of a listed row, and another node of its zone is stopped or drained. After 11 s of `EIO` in one table, it gave up its rows and joined under a new ID.
+
+**Cause.** It kept the rows only if all other members were intact. Any other state counted as a need for its vote, although every group served without it.
+
+**Fix.** It gives them up only if its peers report that one of its groups is unavailable, and another replica of that group is up. If no peer responds, it keeps them.
+
+**Tests.** `TestUncomparedNodeKeepsItsDataDuringReadErrors`, with a stopped node, fails without the fix. `TestOnlyAnUnavailableGroupOfTheNodeNeedsItsVote` covers the rule.
+In the finder's script, `--keep rows` now restores the row.
+
+**Cost.** Such a node exits while no peer responds, and votes again only after a later start.
+
+**Limit.** A group that needs the vote still takes precedence over a possible last copy.
