@@ -156,6 +156,7 @@ The [design decisions](../README.md) have their own index.
 - [After an upgrade, a lost node was rebuilt only after the repair delay](replication/lost-voter-waits-for-the-repair-delay.md)
 - [A blocked move kept a group from replacing a lost voter](replication/blocked-move-delays-a-repair.md)
 - [The evacuation of an exhausted disk deleted the last copy of a row](replication/evacuation-deletes-the-last-copy.md)
+- [A decision deleted the last copy of a row on an exhausted disk](replication/decision-deletes-the-last-copy.md)
 - [A lost row stayed missing for as long as a voter was down](replication/first-comparison-waits-for-a-stopped-voter.md)
 - [A node that was upgraded during a long stop made the majority refuse intact keys](replication/kept-rows-are-refused-by-the-majority.md)
 - [`upgrade finalize` never ended while an unresolved row blocked a move](replication/blocked-move-prolongs-the-finalization.md)
@@ -243,6 +244,7 @@ The [design decisions](../README.md) have their own index.
 - [The queue of preloads had no limit](storage/unbounded-preload-queue.md)
 - [An unreadable file ended its node at each start](storage/unreadable-file-ends-node-at-each-start.md)
 - [Read errors made an uncompared node give up the last copy of a row](storage/read-errors-quarantine-a-last-copy.md)
+- [Read errors cost the last copy of a row while an unrelated node was stopped](storage/read-errors-beside-a-stopped-node.md)
 - [An unreadable table ended its node at each start](storage/unreadable-table-ends-node-at-each-start.md)
 - [A replica copy omitted rows beside large values](storage/copy-omits-rows-beside-large-values.md)
 - [A software error discarded an intact store](storage/software-error-discards-an-intact-store.md)

@@ -193,7 +193,8 @@ func (r *Replica) mayHaveOnlyCopy(voter kv.ReplicaID) bool {
 	if !r.mayDiffer() || r.isLostVoter(voter) || r.isKnownLogOnly(voter) {
 		return false
 	}
-	if r.getStoragePressure(voter) < wire.PressureDiskExhausted {
+	// A voter that lacks one row may still have the last copy of a disputed one.
+	if r.getStoragePressure(voter) < wire.PressureDiskExhausted || !r.GetDisputes().IsEmpty() {
 		return true
 	}
 	// An exhausted disk takes no repair, and can prevent a comparison for good. So without a known

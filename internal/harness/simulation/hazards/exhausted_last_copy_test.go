@@ -48,3 +48,12 @@ func TestDecisionKeepsAnExhaustedVoterWithTheLastCopyOfAnotherRow(t *testing.T) 
 		})
 	}
 }
+
+func TestExhaustedVoterThatLacksARowKeepsTheLastCopyOfAnother(t *testing.T) {
+	s, complete := startScriptWithOnlyCopy(t)
+	s.commitBatch(makePut("bob/lacked", "1"))
+	s.runFor(quietPeriod)
+	lacked := kv.MakePointSpan([]byte("bob/lacked"))
+	complete.ClearRows(lacked)
+	s.requireExhaustedVoterStays(complete, lacked, verification.KeepNeither)
+}
