@@ -185,6 +185,7 @@ func (s *copyStep) compareDigests(maxEnd []byte) {
 }
 
 func (s *copyStep) compareRows() {
+	observedAt := s.verifier.loop.Clock.Now() // It precedes any repair that the pages lack.
 	s.readPages(mvcc.PageRequest{End: s.listingEnd, MaxBytes: listingPageBytes, ListsRows: true}, func(window mvcc.Window, own, reference *mvcc.Page, end []byte) {
 		ownState, referenceState := &s.responses[copyIndex].state, &s.responses[referenceIndex].state
 		listings := []listing{
@@ -213,7 +214,7 @@ func (s *copyStep) compareRows() {
 		case !isEqual && window.Floors.History >= complete:
 			s.endStep(replica.CopyCheckRefused) // One replica may have collected a deletion that the other has yet to apply.
 		case len(plan.unresolved) > 0 || countRowsBelow(plan.additions[referenceIndex], complete) > 0:
-			s.reportDifference(plan, complete)
+			s.reportDifference(plan, complete, observedAt)
 		case len(plan.additions[copyIndex]) > 0:
 			s.addRows(plan, complete)
 		default:
@@ -251,13 +252,13 @@ func (s *copyStep) addRows(plan *repairPlan, complete hlc.Timestamp) {
 }
 
 // reportDifference leaves the decision to another reference, or to a pass, which then includes the copy.
-func (s *copyStep) reportDifference(plan *repairPlan, complete hlc.Timestamp) {
+func (s *copyStep) reportDifference(plan *repairPlan, complete, observedAt hlc.Timestamp) {
 	loop := s.verifier.loop
 	loop.Metrics.Count(metrics.DigestDiffered)
 	if !s.HasDifference {
 		loop.Logger.Error("a copy differs from another replica, and serves only once it equals one; see 'parakv verify'", "group", s.Group, "reference", s.Reference.Node())
 	}
-	members, verdict := makeVoterSet(s.Members), &replica.Verdict{ObservedAt: loop.Clock.Now(), HasDifference: true}
+	members, verdict := makeVoterSet(s.Members), &replica.Verdict{ObservedAt: observedAt, HasDifference: true}
 	if countRowsBelow(plan.additions[referenceIndex], complete) > 0 {
 		verdict.IncompleteReplicas = []kv.ReplicaID{s.Reference}
 	}

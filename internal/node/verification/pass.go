@@ -304,7 +304,13 @@ func (p *pass) sendRepairs(compared voterSet, plan *repairPlan, done func()) {
 		}
 		repair := &repairRequest{rows: plan.additions[index], floor: plan.window.Floors.History, horizons: compared.responses[index].state.Horizons}
 		return request{generation: compared.getGeneration(), repair: repair}
-	}, done)
+	}, func() {
+		// A waiting copy may have reported these rows meanwhile, and the final verdict must follow that report.
+		if plan.countAdditions() > 0 {
+			p.verdict.ObservedAt = p.verifier.loop.Clock.Now()
+		}
+		done()
+	})
 }
 
 // finishPage requires that the repairs of plan are stored. compared has the responses with the page.

@@ -50,6 +50,14 @@ The check now exempts every row of a replica that had rows before its gap, as a 
 The cost is that a newer row, which the copy's source has and its reference has lost, becomes a dispute only at the next pass, as an older one already did.
 `TestMajorityServesAKeptKeyThatWasWrittenAfterAnOpenLock` fails without the fix, and the finder's script passes with it.
 
+## A report during the decision
+
+`TestBlockedMoveDelaysNoReplacementOfALostVoter` failed after an unrelated change, and without it in 2 of 24 seeds. The waiting copy repeats its check each second.
+A report during `--keep deletions` had a later timestamp than the pass's final verdict, so the replicas ignored that verdict. The group kept its voters until the next pass.
+
+A copy now takes that timestamp before it reads its pages, and a pass takes its own after its repairs. The test then failed in 1 of 100 seeds.
+There the report added a dispute just after the pass had listed them (V13). That dispute needs another pass.
+
 ## Why no rule is right for both histories
 
 Voter W has key K, and stops. In history A, a client deletes K, and the two others collect the deletion. In history B, an earlier release has lost K on those two, and they collect a deletion of another key that was written meanwhile.
