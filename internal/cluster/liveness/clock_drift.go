@@ -18,6 +18,8 @@ const (
 	// maxDriftSum is the sum of the steps from which no drift is added. Each addition renews the
 	// whole sum, so a clock whose rate stays wrong would otherwise postpone garbage collection without limit.
 	maxDriftSum = 2 * time.Hour
+	// A sum of minLongCorrection is far above the lead of a ceiling, so a view that differs from it by at most such a lead includes it.
+	minLongCorrection = time.Minute
 )
 
 // drift is what cluster time has gained on the monotonic clock, and stepDetector.step lacks.
@@ -49,13 +51,17 @@ func (d *stepDetector) observeDrift(clusterTime hlc.Timestamp, now, skipped time
 	}
 }
 
-// mergeStep adds a view of the steps. Unless that can only have added drift, the whole sum
-// becomes the correction. The caller holds the mutex.
+// mergeStep adds a view of the steps. Unless that can only have added drift or the lead of a restarted
+// node's ceiling, the whole sum becomes the correction. The caller holds the mutex.
 func (d *stepDetector) mergeStep(view hlc.Step) {
 	previous := d.step
 	d.step = previous.Merge(view, d.maxRetention)
-	isDrift := (view.Duration-previous.Duration).Abs() < minClockStep && view.End.Sub(previous.End) < d.maxRetention
-	if d.step != previous && !isDrift {
+	maxAddition := minClockStep
+	if previous.Duration >= minLongCorrection {
+		maxAddition += 2 * maxToleratedSync
+	}
+	isAddition := (view.Duration-previous.Duration).Abs() < maxAddition && view.End.Sub(previous.End) < d.maxRetention
+	if d.step != previous && !isAddition {
 		d.correction = d.step
 	}
 }

@@ -118,3 +118,29 @@ func TestOutagesOfASlewedNodeAddNoAgeToRows(t *testing.T) {
 		requireAtLeast(t, "age", age, elapsedTime*99/100)
 	}
 }
+
+func TestRestartAfterSlowSyncsRenewsNoCorrectionOnItsPeers(t *testing.T) {
+	const age = 15 * time.Second
+	c, restarted, second, third := startTestCluster(t)
+	for _, n := range c.nodes {
+		n.wallClockOffset = 50 * time.Minute
+	}
+	c.runFor(2 * age)
+	for range 100 {
+		restarted.ObserveSync(c.now, 4*time.Second, 0)
+	}
+	c.runFor(time.Second)
+	writtenAt, timestamp := c.now, second.config.Clock.Now()
+	c.restartNode(restarted)
+	restarted.setIsolated(true)
+	c.runFor(restarted.HoldClockForRestart())
+	restarted.setIsolated(false)
+	c.runFor(time.Second)
+	for _, n := range []*testNode{second, third} {
+		step := n.GetClockStep()
+		requireAtLeast(t, "step_duration", step.Duration, 50*time.Minute+minClockStep)
+		measuredAge := step.DiscountTime(n.config.Clock.Peek(), age).Sub(timestamp)
+		requireAtLeast(t, "elapsed_time", c.now-writtenAt, measuredAge)
+		requireAtLeast(t, "age", measuredAge, c.now-writtenAt-2*maxToleratedSync)
+	}
+}

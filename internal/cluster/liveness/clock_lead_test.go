@@ -162,7 +162,8 @@ func TestRestartDelayForTheCeilingOfAnEarlierRelease(t *testing.T) {
 }
 
 // Each crash adds to the lead, and an earlier release stores those steps only if the cluster has an expiry rule.
-func TestUnobservedLeadCoversAnyLeadOverTheWallClocks(t *testing.T) {
+// TestRareClockFaultsAddNoAge has a greater lead.
+func TestUnobservedLeadCoversALeadBelowAFifthOfTheAge(t *testing.T) {
 	const lead = 9 * time.Second
 	c, first, _, _ := startTestCluster(t)
 	for _, n := range c.nodes {
@@ -209,6 +210,15 @@ func TestUnobservedLeadEndsOnceItIsAbsorbed(t *testing.T) {
 	c := startClusterWithUnobservedLead(t, 200*time.Millisecond)
 	c.runFor(30 * time.Second)
 	requireAtLeast(t, "limit", 2*wallTolerance, c.nodes[0].GetUnobservedLead(time.Hour))
+}
+
+func TestCorrectedWallClockLeavesABoundedUnobservedLead(t *testing.T) {
+	c, first, second, _ := startTestCluster(t)
+	first.wallClockOffset = -24 * time.Hour
+	c.runFor(time.Second)
+	first.wallClockOffset = 0
+	c.runFor(time.Second)
+	requireAtLeast(t, "limit", time.Minute, second.GetUnobservedLead(time.Hour))
 }
 
 func TestWallClocksThatWereSetBackDelayExpiryOnlyBriefly(t *testing.T) {

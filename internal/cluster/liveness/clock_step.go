@@ -17,7 +17,7 @@ const minHistoryStep = 10 * time.Millisecond
 type stepDetector struct {
 	mutex sync.Mutex
 	step  hlc.Step
-	// correction is step at the node's start, or after the latest change that was no drift. A later drift does not renew it.
+	// correction is step at the node's start, or after the latest correction of the clocks. The additions of mergeStep do not renew it.
 	correction hlc.Step
 	// clusterTime is the reading at observedAt, or zero until the node has set its clock.
 	clusterTime hlc.Timestamp

@@ -9,7 +9,7 @@ Crashes exceed that, because a restarted node forgets the earlier steps.
 
 **Fix.** It discounts the whole lead.
 
-**Test.** `TestUnobservedLeadCoversAnyLeadOverTheWallClocks` failed without it. The finder's script passed once, but that run ended with a lead of only 1.3 s, so it shows little.
+**Test.** `TestUnobservedLeadCoversALeadBelowAFifthOfTheAge` failed without it. The finder's script passed once, but that run ended with a lead of only 1.3 s, so it shows little.
 
 **Cost.** If the wall clocks were set back, a node deletes rows later by that lead, for one age of the rule after its start.
 

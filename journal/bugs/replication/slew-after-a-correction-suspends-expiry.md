@@ -8,11 +8,14 @@
 
 **Fix.** Each node remembers the sum after its latest change that was no drift. That part stops counting one age after its own end. The knowledge stays in memory, so no format changes.
 
+**A second trigger.** [The stored lead of a ceiling](slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md) renewed the sum too, at each restart of a node with syncs of 1.5 s.
+If the sum is a minute or more, a peer now treats such a lead like drift. `TestRestartAfterSlowSyncsRenewsNoCorrectionOnItsPeers` failed without that. With the finder's script, the row was deleted after 19.3 and 19.8 s.
+
 **Rejected.** Adding no drift after a correction would delete rows early again.
 
-**Limits.** These only delay deletions, by less than 2 hours:
+**Limits.** These only delay deletions:
 
-- A node that starts during the slew, or within one age after it, discounts the whole sum for one more age.
+- A node that starts after very slow syncs, during the slew, or within one age after either, discounts the whole sum for one more age.
 - A node of an earlier release, and a backup, discount the whole sum until one age after the slew.
 
 **Test.** `TestDriftDoesNotRenewAnEarlierCorrection` failed without the fix. With the finder's script, the row was deleted after 16.2 s.

@@ -2,6 +2,7 @@ package hazards
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,7 +153,13 @@ func TestFirstNodeOfAReturningZoneGetsNoOtherReplicas(t *testing.T) {
 	s.healFaults()
 	// The ID of a replica has the version that listed it, so a change that was reverted shows too.
 	after := first.GetNode().GetDirectory()
-	requireEqual(s, "layout", fmt.Sprint(after.Nodes, after.Groups, after.Ranges), fmt.Sprint(before.Nodes, before.Groups, before.Ranges))
+	// Only the steps of the failovers may have changed, and with them the versions.
+	describeDirectory := func(d *directory.Directory) string {
+		d = d.RecordClockSteps(after.GetClockSteps())
+		commands := slices.SortedFunc(slices.Values(d.Commands), func(left, right directory.Command) int { return int(left.Subject) - int(right.Subject) })
+		return fmt.Sprint(d.ActiveVersion, d.Settings, d.LastRangeID, d.Handovers, d.Nodes, d.Groups, d.Ranges, d.Maintenance, d.ExpiryRules, d.Abandonments, commands)
+	}
+	requireEqual(s, "directory", describeDirectory(after), describeDirectory(before))
 }
 
 // The followers are still in the joint configuration, in which they need its vote.
