@@ -31,3 +31,20 @@ func TestShortCommitOnAnIdleConnectionHasTheMinimumTimeout(t *testing.T) {
 		}
 	})
 }
+
+// A ping just before the commit would cost more than it gains on a slow link, so the bound must already be recent.
+func TestClockOfAnIdleConnectionLagsByAtMost10Milliseconds(t *testing.T) {
+	const interval, maxLag = 5 * time.Millisecond, 10 * time.Millisecond
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		db := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		for range 400 {
+			cluster.clusterMicroseconds.Add(uint64(interval.Microseconds()))
+			time.Sleep(interval)
+			if lag := time.Duration(cluster.clusterMicroseconds.Load()-connection.clock.readMicroseconds()) * time.Microsecond; lag > maxLag {
+				t.Fatalf("lag=%v, expected at most %v", lag, maxLag)
+			}
+		}
+	})
+}

@@ -15,7 +15,10 @@ const (
 	pingTickCount    = 4  // 100 ms
 	suspectTickCount = 6  // 150 ms
 	lateTickCount    = 12 // 300 ms
-	// idlePingTickCount keeps the cluster time of an idle connection current.
+	// clockPingTickCount keeps the cluster time of an idle connection current. Its bound falls behind by
+	// 10% of the time since the last frame, which a commit loses from its timeout. This ping may stay unanswered.
+	clockPingTickCount = 2 // 50 ms
+	// idlePingTickCount precedes the ping that an idle connection must answer.
 	idlePingTickCount = 20 // 500 ms
 	// maxStallTickCount is how much longer a connection is kept while every node is silent.
 	maxStallTickCount = 120 // 3 s
@@ -133,6 +136,9 @@ func (c *connection) monitorSilence(pool *pool) error {
 			pool.recordLateResponse()
 		}
 		c.isStalled.Store(result == resultStalled && sample.largeSentBytes > 0)
+		if !sample.hasActiveCalls && !detector.pingSent && detector.quietTickCount == clockPingTickCount {
+			c.requestPing()
+		}
 		switch result {
 		case resultSilent:
 			return fmt.Errorf("no response to a ping within SilenceTimeout=%v", silenceTimeout)

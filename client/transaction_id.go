@@ -40,10 +40,10 @@ func (c *clusterClock) observe(clusterTime uint64) {
 }
 
 // refreshClock pings if the latest frame is older than the time until deadline. The bound falls behind by 10% of that
-// age, which a commit loses from its timeout. An old bound is still safe, so the wait is at most about that loss.
+// age, which a commit loses from its timeout. An old bound is still safe, so it waits only for a round trip below that loss.
 func (c *connection) refreshClock(ctx context.Context, deadline time.Time) {
 	age, remaining := time.Duration(readSlowedMicroseconds()-c.clock.observedMicroseconds.Load())*time.Microsecond, time.Until(deadline)
-	if age <= remaining || remaining < parakvv1.MinCommitTimeout+c.roundTripMeter.getEstimate() {
+	if roundTrip := c.roundTripMeter.getEstimate(); age <= remaining || age/10 <= roundTrip || remaining < parakvv1.MinCommitTimeout+roundTrip {
 		return
 	}
 	created := make(chan struct{})

@@ -15,3 +15,23 @@ A retry goes to another node, whose connection was as idle.
 v0.2.1's client committed 57 with 35 ms. With 20 ms, no client of either release commits, because that is `min_commit_timeout`.
 
 **Cost.** One more round trip for a commit whose timeout is below the idle time of its connection, and so below about 500 ms.
+
+## With a round trip of 10 ms or more
+
+**Found by** a model that wrote none of the code, testing that fix. With a round trip of 30 ms and a timeout of 150 ms, 47% of such commits still failed, and none with v0.2.1's client.
+The ping could not return within its wait, so a commit lost the wait and kept the old bound.
+
+**Fix.** The rejected idle ping is back, after two quiet ticks, which is about every 75 ms. A commit waits for a ping of its own only if that gains more than its round trip.
+Neither suffices alone: the idle ping fails the test of 35 ms. After three ticks, 43% still failed at 30 and 100 ms.
+
+**Test.** `TestClockOfAnIdleConnectionLagsByAtMost10Milliseconds` failed without it, and the finder's script passes.
+
+**Cost.** An idle connection exchanges about 13 empty frames per second instead of 2. Timeouts near the minimum still fail more often than with v0.2.1's client, because a commit has 90% of them.
+One run each, side by side on a loaded machine:
+
+| Round trip, timeout | Failed | With v0.2.1's client |
+|---|--:|--:|
+| 1 ms, 40 ms | 100% | 93% |
+| 1 ms, 50 ms | 52% | 37% |
+| 10 ms, 70 ms | 26% | 31% |
+| 30 ms, 100 ms | 13% | 8% |
