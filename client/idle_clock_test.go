@@ -48,3 +48,19 @@ func TestClockOfAnIdleConnectionLagsByAtMost10Milliseconds(t *testing.T) {
 		}
 	})
 }
+
+func TestCommitAfterAPauseOfTheProcessWaitsBrieflyForASilentNode(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startFakeCluster(t, "a")
+		db := cluster.connect(t, Config{SilenceTimeout: defaultSilenceTimeout})
+		connection := findConnection(db, cluster.nodes[0].address.Address)
+		cluster.nodes[0].delayNanoseconds.Store(int64(time.Second))
+		connection.clock.observedMicroseconds.Add(-time.Minute.Microseconds())
+		start := time.Now()
+		connection.refreshClock(t.Context(), start.Add(parakvv1.DefaultRequestTimeout))
+		if elapsed := time.Since(start); elapsed == 0 || elapsed > 50*time.Millisecond {
+			t.Errorf("the wait for a ping took %v, expected above 0 and at most 50ms", elapsed)
+		}
+		time.Sleep(2 * time.Second) // The node's handler must end.
+	})
+}

@@ -9,6 +9,9 @@ import (
 	parakvv1 "github.com/lemonfield-pay/parakv/api/parakv/v1"
 )
 
+// maxClockPingDelay is how late the response to the ping of refreshClock may be. The node may have failed.
+const maxClockPingDelay = 25 * time.Millisecond
+
 var monotonicOrigin = time.Now()
 
 // clusterClock is a lower bound of one node's cluster time. A deadline derived
@@ -43,7 +46,8 @@ func (c *clusterClock) observe(clusterTime uint64) {
 // age, which a commit loses from its timeout. An old bound is still safe, so it waits only for a round trip below that loss.
 func (c *connection) refreshClock(ctx context.Context, deadline time.Time) {
 	age, remaining := time.Duration(readSlowedMicroseconds()-c.clock.observedMicroseconds.Load())*time.Microsecond, time.Until(deadline)
-	if roundTrip := c.roundTripMeter.getEstimate(); age <= remaining || age/10 <= roundTrip || remaining < parakvv1.MinCommitTimeout+roundTrip {
+	roundTrip := c.roundTripMeter.getEstimate()
+	if age <= remaining || age/10 <= roundTrip || remaining < parakvv1.MinCommitTimeout+roundTrip {
 		return
 	}
 	created := make(chan struct{})
@@ -55,7 +59,7 @@ func (c *connection) refreshClock(ctx context.Context, deadline time.Time) {
 	c.requestPing()
 	select {
 	case <-*nextFrame:
-	case <-time.After(min(age/10, remaining/4)):
+	case <-time.After(min(age/10, remaining/4, roundTrip+maxClockPingDelay)):
 	case <-ctx.Done():
 	}
 }

@@ -35,3 +35,8 @@ One run each, side by side on a loaded machine:
 | 1 ms, 50 ms | 52% | 37% |
 | 10 ms, 70 ms | 26% | 31% |
 | 30 ms, 100 ms | 13% | 8% |
+
+## After a pause of the process
+
+**Found by** the same tester. A client that had been paused for 30 s waited 2.25 s for that ping if its node had restarted or hung meanwhile, because the wait grew with the idle time.
+It now ends 25 ms after the round trip. `TestCommitAfterAPauseOfTheProcessWaitsBrieflyForASilentNode` failed without that.
