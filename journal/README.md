@@ -181,6 +181,7 @@ the [shared log](storage/shared-log.md) and the [event loops](performance/event-
 - [Audit after the rebuild of the commit path](reviews/audit-after-the-rebuild.md)
 - [Audit after the work on waiting reads](reviews/audit-after-waiting-reads.md)
 - [Independent tests of v0.2.0 and of its fixes](reviews/independent-tests-after-v0.2.0.md)
+- [Independent tests of v0.2.1 and of its fixes](reviews/independent-tests-after-v0.2.1.md)
 - [Final checks](reviews/final-checks.md)
 - [Contradictions in the manual of v0.1.1](reviews/contradictions-in-the-manual-of-v0.1.1.md)
 - [Audit](reviews/audit.md)
