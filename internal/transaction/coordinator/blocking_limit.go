@@ -107,6 +107,14 @@ func (t *transaction) reportLimitReached() {
 	}
 }
 
+// reportIdleRollback follows the arrival of a rollback step. The Go client enforces the idle timeout itself,
+// by a rollback. Its timer can start before idleSince after a pipelined write, so 90% of the timeout suffice.
+func (t *transaction) reportIdleRollback() {
+	if len(t.steps) == 1 && t.context.Now-t.idleSince >= t.idleTimeout-t.idleTimeout/10 {
+		t.reportLimitReached()
+	}
+}
+
 // abortAtLimit applies to either limit.
 func (t *transaction) abortAtLimit(failure *parakvv1.Error) {
 	t.context.Metrics.Count(metrics.BlockingLimitReached)

@@ -150,6 +150,7 @@ func (t *transaction) enqueue(added *step) {
 		if failure := parakvv1.CheckLimit("queued_step_count", len(t.steps), maxQueuedStepCount); failure != nil {
 			t.abort(failure)
 		} else if s.isRollback && !slices.ContainsFunc(t.steps, func(queued *step) bool { return queued.isCommit }) {
+			t.reportIdleRollback()
 			t.abort(t.getRollbackError())
 		} else {
 			t.admitStep(s)
