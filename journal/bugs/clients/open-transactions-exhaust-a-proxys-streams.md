@@ -48,5 +48,20 @@ With TLS behind HAProxy in TCP mode, while one node was paused and another kille
 so one slow transaction aborted 56 to 166 unrelated ones of a live client, some with `LIMIT_EXCEEDED`.
 
 **Result and limit.** Both finders' scripts pass. Each dead connection still uses one limit, so a key is blocked for about a second per 90 transactions instead of 50 ms for each.
+[Behind nginx](#a-hung-nginx), the bug remains.
 
 **Test.** `TestRequestOfAClientUnmarksAllItsConnectionsButOneWithoutContact` covers the rule. Only the scripts use real balancers.
+
+## A hung nginx
+
+**Found by** a model that wrote none of the code, testing that fix. The bug is [open](../../../docs/known-issues.md#behind-nginx-the-transactions-of-a-hung-proxy-block-a-key-in-turn), and v0.2.1 has it.
+
+**Symptom.** A TypeScript or Python client had 160 transactions queued for one key. One of its two nginx proxies was paused, and it continued through the other.
+Another client's put took 5.6 to 10.1 s in eight runs, and a put failed in the longest. With HAProxy it took 1.2 to 2.3 s.
+
+**Cause.** A limit marks only the holder's own connection, and nginx has one per call, so the mark reaches no waiter. The requests through the other proxy clear the shared mark.
+
+**Why it remains.** The rule of 212195ec took 1.3 s here, but aborted the transactions of live clients. A node cannot tell these waiters from live ones
+unless the client ID names the endpoint, or the clients send something on a waiting stream. Neither was built.
+
+**Test.** `TestTransactionsBehindAHungProxyShareOneBlockingLimit` is the expected failure: a transfer waits 3.4 s behind 40 transactions. Its control has them on one connection.

@@ -39,3 +39,17 @@ so by that rate a timeout of 10 s ends behind about 150. A retry that hangs agai
 The fix had two: [a rollback counted as an abort at the limit](rollback-counts-as-a-hung-holder.md), and
 [the short limit aborted other waiters of a live client](idle-limit-aborts-unrelated-waiters.md).
 It also missed [holders with a short idle timeout](short-idle-timeouts-block-a-key-in-turn.md) and [retried waiters](retried-waiters-block-a-key-in-turn.md).
+
+## A second contended key
+
+**Found by** a model that wrote none of the code, testing these fixes. The bug is [open](../../../docs/known-issues.md#hung-holders-with-a-second-contended-key-block-a-key-in-turn), and v0.2.1 has it.
+
+**Symptom.** 15 transfers each locked their own account, then a fee key in the same group, and hung. Each account had one waiting put. A put of the fee key failed after 8.9 s in 4 of 4 runs.
+It took 1.8 s without those waiters, or with the accounts in another group.
+
+**Cause,** from reading the code. `reportBlocker` keeps one key per holder and reports once per interval, so the account's waiter wins, and the short limit is stored under that account.
+A holder also inherits a limit only at its first report, which precedes the first abort if its account has a waiter.
+
+**No fix was tried.** The leaseholder would have to keep every contended key of a holder, and look for a limit at each report. That widens the short limits, which have twice aborted healthy transactions.
+
+**Test.** `TestHungHoldersWithASecondContendedKeyCostLittleEach` is the expected failure: a put waits 4.8 s behind six holders. Its control has no waiters on the accounts.

@@ -21,3 +21,18 @@ Shortening it after any idle timeout was not built, because one holder with a ti
 **Compatibility.** No message changes. While the coordinator or the leaseholder runs v0.2.1, the duration of one holder decides, as in that release.
 
 **Tests.** `TestHungTransactionsWithAShortIdleTimeoutCostLittleEach` failed without the fix. `TestOneShortIdleTimeoutShortensNoLimitOfItsWaiters` passes with and without it.
+
+## The Go client
+
+**Found by** a model that wrote none of the code, testing that fix.
+
+**Symptom.** Behind 15 hung transactions of the Go client, the put still took 4.4 s with an `IdleTimeout` of 300 ms, and failed from 700 to 790 ms. From 720 ms on, that was a regression against v0.2.1.
+
+**Cause.** That client sends heartbeats, and enforces the timeout itself by a rollback. The node's idle timeout never passed, and the fix and its test covered only that.
+
+**Fix.** A rollback of a transaction that has been idle for 90% of its idle timeout also reports that a limit is reached. The margin is for a client's timer that starts before the node's.
+On three processes, the put took 1.8, 1.9, 2.4 and 1.8 s with 300, 500, 760 and 790 ms, and the same with `DisableDirectStream`. Each is one run.
+
+**Cost.** A program's own rollback in the last tenth of its idle timeout counts too. The status only shortens the idle limit of waiters, and no message changes.
+
+**Tests.** `TestHoldersThatRollBackAtTheirIdleTimeoutCostLittleEach` failed without the fix. `TestRollbackBeforeTheIdleTimeoutShortensNoLimitOfItsWaiters` checks that an earlier rollback does not count.
