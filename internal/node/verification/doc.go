@@ -45,6 +45,7 @@
 //   - V14. A row that a waiting copy has kept under V12 looks like any deletion during its absence. While the group has no
 //     dispute, it is unresolved without becoming one, so the other voters serve. That copy serves nothing, and still keeps all rows.
 //   - V15. While one voter is suspected, a first pass compares and repairs the other two. It sends no final verdict, so they stay uncompared.
+//     It also leaves out a suspected learner, which a later pass compares.
 //
 // # Routes
 //

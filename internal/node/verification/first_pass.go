@@ -50,6 +50,10 @@ func (v *Verifier) listSuspectedNodes(ids []kv.ReplicaID) (nodes []kv.NodeID) {
 	return nodes
 }
 
+func (v *Verifier) isSuspectedLearner(group kv.GroupID, id kv.ReplicaID) bool {
+	return !slices.Contains(v.firstPasses.voters[group], id) && id.Node() != v.loop.NodeID && v.loop.Liveness.IsSuspected(id.Node())
+}
+
 // startFirstPassIfDue lists the groups before each pass, because the pass of any other node serves this one too.
 func (v *Verifier) startFirstPassIfDue() {
 	f := &v.firstPasses

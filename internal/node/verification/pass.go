@@ -87,8 +87,13 @@ func (v *Verifier) listReplicas(group kv.GroupID) []kv.ReplicaID {
 	return slices.Sorted(slices.Values(v.loop.Directory.Groups[group].Replicas))
 }
 
+// isOmitted also applies to a suspected learner under V15, because both nodes of a move are in one zone.
+func (p *pass) isOmitted(id kv.ReplicaID) bool {
+	return id.Node() == p.silentNode || p.isFirstPass && p.silentNode != 0 && p.verifier.isSuspectedLearner(p.group, id)
+}
+
 func (p *pass) selectVoters(ids []kv.ReplicaID) voterSet {
-	voters := makeVoterSet(slices.DeleteFunc(slices.Clone(ids), func(id kv.ReplicaID) bool { return id.Node() == p.silentNode }))
+	voters := makeVoterSet(slices.DeleteFunc(slices.Clone(ids), p.isOmitted))
 	voters.lacksLeaseholder = p.silentNode != 0 && !p.isFirstPass
 	if p.isFirstPass {
 		voters.members = ids

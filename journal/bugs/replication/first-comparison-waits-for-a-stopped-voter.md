@@ -20,6 +20,10 @@ On three processes, the row was back within 8 s, also beside a node of v0.1.1 or
 A model that wrote none of the code showed the wrong answer again while a move off the stopped voter was pending. The node looked for a suspected replica in the directory, which lists the destination instead.
 It now looks among the voters of its own replica first. `TestFirstComparisonRepairsARowWhileTheSourceOfAMoveIsDown` fails without that.
 
+Another such model then stopped the whole zone, and so both nodes of the move. The pass included the learner at the first difference (V6), and stalled on it before any repair.
+A pass that leaves out a voter now also leaves out a suspected learner. It sends no final verdict, so the group keeps its voters until a later pass has compared that learner.
+`TestFirstComparisonRepairsARowWhileBothNodesOfAMoveAreDown` fails without that, and the finder's script passes with it.
+
 ## Why the rest has no safe fix
 
 A read is still wrong if it precedes the pass, or if only the stopped voter has the row.
