@@ -35,3 +35,17 @@ A burst at idle nodes is not limited until their delay shows, which takes about 
 
 **Tests.** `TestLargeGetsThatWaitForSlowTransfersDelayNoOthersOfTheirGroup` failed without the fix, with a latency of 228 ms. `TestBacklogOfLargeGetsWaitsAtTheCoordinator` took a slow success as its backlog,
 which is this bug. It now has a leaseholder that reports a delay, with the same assertions.
+
+## Newly slow links
+
+**Found by** a model that wrote none of the code, testing this fix. It is a regression of the fix, and is [open](../../../docs/known-issues.md#newly-slow-links-make-the-large-gets-of-healthy-keys-fail).
+
+**Symptom.** During 600 gets/s of 250 keys, two of six nodes began to send with a delay of 250 ms. In four runs, 254 to 519 of 2,400 gets of 40 healthy keys failed, with a p99 of 4.0 to 4.9 s.
+v0.2.1 failed none of those, but refused about half of the gets of 250 keys. None failed at 250 gets/s, with a delay of 150 ms, or if the links had been slow for 12 s.
+
+**Cause,** from the code and those controls. The standing delay includes half of what a leaseholder's rounds take above its fastest one of the last 5 to 10 s. So an idle leaseholder reports about 125 ms,
+slots last the maximum of 2 s, and gets that only wait for locks fill them. The gets in the queue then fill `max_request_bytes`.
+
+**No fix was tried.** A frame has one delay, so its receiver cannot tell slow rounds from a busy loop. The earlier rule failed 60% of healthy gets for as long as the disks stayed slow, which is worse.
+
+**Test.** `TestLargeGetsOfAGroupWithNewlySlowLinksDelayNoOthers` is the expected failure. It sets the reported delay, which the other tests of slow groups leave at zero.

@@ -9,6 +9,7 @@ import (
 	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 	"github.com/lemonfield-pay/parakv/internal/harness/simulation"
 	"github.com/lemonfield-pay/parakv/internal/network/wire"
+	"github.com/lemonfield-pay/parakv/internal/node/admission"
 )
 
 // submitLargeGet reads 250 keys of one group, the first of which is prefix.
@@ -119,6 +120,33 @@ func TestLargeGetsOfASlowGroupDelayNoOthers(t *testing.T) {
 	for _, get := range slow {
 		get.awaitSuccess()
 	}
+}
+
+// An idle leaseholder reports the rise of its round trips as a standing delay.
+func TestLargeGetsOfAGroupWithNewlySlowLinksDelayNoOthers(t *testing.T) {
+	const maxLatency = 20 * time.Millisecond
+	s := startScriptWith(t, simulation.Config{ShardCount: 1})
+	leaseholder, _, _ := s.getInitialMembers(bob)
+	s.reportQueueDelay(leaseholder, admission.ConvertRoundQueueing(250*time.Millisecond))
+	s.submitLargeGet(bob).awaitSuccess()
+	slowKeys := []string{carol}
+	for len(slowKeys) < 250 {
+		slowKeys = append(slowKeys, fmt.Sprintf("%s/%d", bob, len(slowKeys)))
+	}
+	held := s.holdMessages(messages{class: matchKinds(wire.KindRead), key: bob})
+	for range 200 {
+		s.submitGet(slowKeys...)
+	}
+	s.runFor(5 * time.Millisecond)
+	healthy := s.submitLargeGet(carol)
+	s.runFor(250 * time.Millisecond)
+	held.releaseMessages()
+	healthy.awaitSuccess()
+	var violation error
+	if latency := healthy.Completed - healthy.Submitted; latency >= maxLatency {
+		violation = fmt.Errorf("latency=%v, expected below %v", latency, maxLatency)
+	}
+	testcheck.ExpectFailure(t, "Newly slow links make the large gets of healthy keys fail", violation)
 }
 
 // A transfer with a slow group holds its lock in a healthy one, so slow gets wait in every group.
