@@ -84,7 +84,11 @@ func startsRetirement(previousPeriod, period uint64, node kv.NodeID) bool {
 func (c *Collector) startCollection(now hlc.Timestamp, period time.Duration) {
 	d, step := c.loop.Directory, c.loop.Liveness.GetClockStep()
 	c.loop.Store.ExpireChanges(d.GetChangeHorizon(now, step))
-	c.loop.Store.ExpireHistory(d.GetRollbackHorizon())
+	if horizon := d.GetRollbackHorizon(); c.loop.Store.GetHorizons().History < horizon {
+		c.loop.Store.ExpireHistory(horizon)
+		// v0.1.1 starts with the stored horizon, and the next checkpoint can be minutes away.
+		c.loop.RunDiskTask(c.loop.Store.PersistHorizons, func() {})
+	}
 	collection := c.loop.Store.StartCollection(d.GetHistoryHorizon(now, step), d.GetOutcomeHorizon(step.DiscountTime(now, d.Settings.OutcomeRetention)))
 	var owners []mvcc.CompleteSpans
 	pendingCount := c.loop.HostCount

@@ -46,6 +46,10 @@ At cluster version 1, `node abandon` now refuses while such a node runs, as it d
 The cost is a restart of each such node with this release during the outage. On three processes, the waiting survivor restarted, the command then succeeded, and v0.1.1 refused all 16 reads.
 The command of an earlier release lacks the check, and no command reaches a node that is down, so the [upgrade guide](../../../docs/guide/upgrades.md) has a step for those cases.
 
+Another such model followed that step after an abandonment by v0.2.1, and v0.1.1 still served all 16 reads. A round of collection raised the horizon, but only the next flush stored it,
+up to 15 minutes later, and a stop does not flush. A round that raises it for an abandonment now flushes at once, as the command does. That costs one flush per abandonment and node.
+`TestStoreKeepsTheTimeOfAnAbandonmentByAnEarlierReleaseThroughACrash` fails without that, and the finder's script passes with it. A node that stops before that flush has ended still lacks the horizon.
+
 ## What no fix can give an earlier release
 
 v0.1.1 cannot both refuse a time before the abandonment and report a deletion before that time. By its source:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/base/clusterversion"
 	"github.com/lemonfield-pay/parakv/internal/base/hlc"
@@ -230,5 +231,22 @@ func TestPersistedAbandonmentTimeIsTheChangeHorizonAfterACrash(t *testing.T) {
 	crashHosts(survivor)
 	survivor.Restart()
 	requireBelow(s, "earlier_position", before, survivor.GetHorizons().Change)
+	requireBelow(s, "read_timestamp", before, survivor.GetHorizons().History)
+}
+
+// No command of this release persists the horizon here, and v0.1.1 starts with the stored one.
+func TestStoreKeepsTheTimeOfAnAbandonmentByAnEarlierReleaseThroughACrash(t *testing.T) {
+	s := startFeedScript(t, simulation.Config{InitialVersion: clusterversion.Initial})
+	_, survivor, _ := s.getInitialMembers(bob)
+	s.runFor(detectionPeriod)
+	before := s.readClusterTime()
+	s.runFor(quietPeriod)
+	crashHosts(survivor)
+	s.recordAbandonmentAsEarlierRelease(nil, directory.MakeHistoryID(s.readClusterTime(), 0))
+	s.restartHosts(survivor)
+	s.waitUntil("the store has the abandonment", func() bool { return survivor.GetHorizons().History > before })
+	s.runFor(10 * time.Millisecond) // That suffices for one flush. Within 50 ms, the simulated node flushes for another reason.
+	crashHosts(survivor)
+	survivor.Restart()
 	requireBelow(s, "read_timestamp", before, survivor.GetHorizons().History)
 }
