@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/adminclient"
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
@@ -17,6 +18,13 @@ import (
 // A read error can end, so unlike a wrong checksum it does not prove that data is lost. A node gives up a store or
 // a log with an unreadable file only if all groups serve without it, and all other nodes have their rows. Nodes that
 // share an outage of their disks therefore all keep their data. So does a node that may have the last copy of a row.
+
+const (
+	// A group needs this node's vote if it is leaderless in leaderlessSampleCount consecutive reports among maxVoteSampleCount.
+	leaderlessSampleCount = 4
+	maxVoteSampleCount    = 8
+	voteSampleInterval    = time.Second
+)
 
 var errLastCopy = errors.New("this node may have the last copy of a row, because its replicas are uncompared or differ; " +
 	"repair the file, or save the data directory and start the node with an empty one")
@@ -44,20 +52,55 @@ func (s *Server) shouldKeepUnreadableRows(ctx context.Context) bool {
 	if err != nil || cached.IsRedundant {
 		return false
 	}
-	report, err := s.collectPeerReport(ctx, cached.Addresses)
-	return err != nil || !isVoteNeeded(report, cached.ID, s.address)
+	var reports []*clusterstatus.Report
+	for len(reports) < maxVoteSampleCount {
+		report, err := s.collectPeerReport(ctx, slices.Clone(cached.Addresses))
+		if err != nil {
+			return true
+		}
+		reports = append(reports, report)
+		if isVoteNeeded(reports, cached.ID, s.address) {
+			return false
+		}
+		if len(listUnavailableOwnGroups(report, cached.ID, s.address)) == 0 {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return true
+		case <-time.After(voteSampleInterval):
+		}
+	}
+	return true
 }
 
-// isVoteNeeded reports whether the member at ownAddress has a replica of an unavailable group, and another replica of that group is up.
-func isVoteNeeded(report *clusterstatus.Report, clusterID uint64, ownAddress string) bool {
+// isVoteNeeded reports whether one group of the member at ownAddress is leaderless in each of the last leaderlessSampleCount reports.
+// A missing lease is no evidence, because its holder may be unreachable only from here, or may be transferring it.
+func isVoteNeeded(reports []*clusterstatus.Report, clusterID uint64, ownAddress string) bool {
+	sampleCounts := map[uint32]int{}
+	for _, report := range reports[max(0, len(reports)-leaderlessSampleCount):] {
+		for _, group := range listUnavailableOwnGroups(report, clusterID, ownAddress) {
+			if group.HasLeaderlessReplica {
+				sampleCounts[group.GroupID]++
+			}
+			if sampleCounts[group.GroupID] == leaderlessSampleCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listUnavailableOwnGroups returns the unavailable groups with a replica on the member at ownAddress, and another one that is up.
+func listUnavailableOwnGroups(report *clusterstatus.Report, clusterID uint64, ownAddress string) []clusterstatus.Group {
 	index := slices.IndexFunc(report.Nodes, func(member clusterstatus.Node) bool { return member.Address == ownAddress })
 	if index < 0 || report.ClusterID != fmt.Sprintf("%016x", clusterID) {
-		return false
+		return nil
 	}
 	ownID := report.Nodes[index].NodeID
-	return slices.ContainsFunc(report.UnavailableGroups, func(group clusterstatus.Group) bool {
+	return slices.DeleteFunc(slices.Clone(report.UnavailableGroups), func(group clusterstatus.Group) bool {
 		isRunningPeer := func(nodeID uint32) bool { return nodeID != ownID && !slices.Contains(group.DownNodeIDs, nodeID) }
-		return slices.Contains(group.ReplicaNodeIDs, ownID) && slices.ContainsFunc(group.ReplicaNodeIDs, isRunningPeer)
+		return !slices.Contains(group.ReplicaNodeIDs, ownID) || !slices.ContainsFunc(group.ReplicaNodeIDs, isRunningPeer)
 	})
 }
 

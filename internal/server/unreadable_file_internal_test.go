@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
@@ -43,7 +44,38 @@ func TestOnlyAnUnavailableGroupOfTheNodeNeedsItsVote(t *testing.T) {
 		report := &clusterstatus.Report{ClusterID: "0000000000000001", UnavailableGroups: test.groups, Nodes: []clusterstatus.Node{
 			{NodeID: 1, Address: "own"}, {NodeID: 2, Address: "peer", State: clusterstatus.NodeStateUnreachable},
 		}}
-		if isNeeded := isVoteNeeded(report, 1, "own"); isNeeded != test.expected {
+		for index := range test.groups {
+			test.groups[index].HasLeaderlessReplica = true
+		}
+		if isNeeded := isVoteNeeded(slices.Repeat([]*clusterstatus.Report{report}, leaderlessSampleCount), 1, "own"); isNeeded != test.expected {
+			t.Errorf("%s: is_needed=%t, expected %t", name, isNeeded, test.expected)
+		}
+	}
+}
+
+func TestOnlyAGroupThatStaysLeaderlessNeedsTheVote(t *testing.T) {
+	// Each element is the ID of the leaderless group in one report, or zero. No report has the lease of either group.
+	for name, test := range map[string]struct {
+		groupIDs []uint32
+		expected bool
+	}{
+		"leader behind a failed link": {groupIDs: []uint32{0, 0, 0, 0}},
+		"one lease transfer":          {groupIDs: []uint32{1}},
+		"transfers of two groups":     {groupIDs: []uint32{1, 2, 1, 2, 1, 2, 1, 2}},
+		"repeated transfers":          {groupIDs: []uint32{1, 1, 0, 1, 1}},
+		"lost majority":               {groupIDs: []uint32{0, 1, 1, 1, 1}, expected: true},
+	} {
+		var reports []*clusterstatus.Report
+		for _, leaderlessID := range test.groupIDs {
+			report := &clusterstatus.Report{ClusterID: "0000000000000001", Nodes: []clusterstatus.Node{{NodeID: 1, Address: "own"}}}
+			for _, id := range []uint32{1, 2} {
+				report.UnavailableGroups = append(report.UnavailableGroups, clusterstatus.Group{
+					GroupID: id, ReplicaNodeIDs: []uint32{1, 2, 3}, DownNodeIDs: []uint32{1, 3}, HasLeaderlessReplica: id == leaderlessID,
+				})
+			}
+			reports = append(reports, report)
+		}
+		if isNeeded := isVoteNeeded(reports, 1, "own"); isNeeded != test.expected {
 			t.Errorf("%s: is_needed=%t, expected %t", name, isNeeded, test.expected)
 		}
 	}

@@ -229,3 +229,19 @@ func TestUncomparedNodeKeepsItsDataDuringReadErrors(t *testing.T) {
 		})
 	}
 }
+
+func TestUncomparedNodeWithAnUnreadableTableVotesForALeaderlessGroup(t *testing.T) {
+	t.Parallel()
+	cluster, tablePath := stopClusterWithUncomparedNode(t)
+	requireNoError(t, cluster.StopNode(1))
+	cluster.GetConfig(0).FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Path == tablePath {
+			return &fs.PathError{Op: "open", Path: tablePath, Err: syscall.EBADMSG}
+		}
+		return nil
+	}))
+	requireNoError(t, cluster.RestartNode(0))
+	node := connectNode(t, cluster.Endpoints[0])
+	node.waitForStatus((*parakvv1.GetNodeStatusResponse).GetHasLostRows)
+	node.commitPuts(makePut(durableKey, "new"))
+}

@@ -181,6 +181,8 @@ type Group struct {
 	RowSourceNodeIDs []uint32 `json:"row_source_node_ids,omitempty"`
 	// ContradictedNodeIDs have a replica with committed entries that the leader lacks.
 	ContradictedNodeIDs []uint32 `json:"contradicted_node_ids,omitempty"`
+	// HasLeaderlessReplica is set for an unavailable group if a running replica follows no live leader.
+	HasLeaderlessReplica bool `json:"-"`
 }
 
 // Recoveries counts the outcomes that recovery has determined.

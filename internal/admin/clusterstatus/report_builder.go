@@ -231,6 +231,7 @@ func (b *reportBuilder) addGroups(descriptions []*parakvv1.GroupDescription) {
 		switch {
 		case !b.leasedGroupIDs[group.GroupID]:
 			group.State, group.RowSourceNodeIDs = GroupStateUnavailable, listRowSources(b.leaderlessReplicas[group.GroupID])
+			group.HasLeaderlessReplica = len(b.leaderlessReplicas[group.GroupID]) > 0
 			b.UnleasedRangeCount += group.RangeCount
 			b.AwaitedNodeIDs = MergeNodeIDs(b.AwaitedNodeIDs, group.AwaitedNodeIDs...)
 			unavailable = append(unavailable, group)

@@ -14,3 +14,18 @@ In the finder's script, `--keep rows` now restores the row.
 **Cost.** Such a node exits while no peer responds, and votes again only after a later start.
 
 **Limit.** A group that needs the vote still takes precedence over a possible last copy.
+
+## A lease that the node cannot see
+
+**Found by** a model that wrote none of the code, testing the fix above.
+
+**Symptom.** The node gave up its rows although the two other voters served every group: in 2 of 2 runs with one failed link of its own, and in 2 of 3 with continuous lease transfers among 40 groups.
+
+**Cause.** It trusted one report, in which a group is unavailable if no node that responded has its lease.
+
+**Fix.** A running replica of one group must also follow no live leader, in four consecutive reports at intervals of 1 s. After eight reports without that, the node keeps its rows and exits. Every release reports its leaderless replicas.
+
+**Tests.** `TestOnlyAGroupThatStaysLeaderlessNeedsTheVote` fails with the former rule. `TestUncomparedNodeWithAnUnreadableTableVotesForALeaderlessGroup` shows that a needed vote still returns.
+The finder's script kept the row in one run of each trigger.
+
+**Cost.** A group that needs the vote waits 3 s longer, and for three more timeouts of 2 s or more if its other voter is silent.
