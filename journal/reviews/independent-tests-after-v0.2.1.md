@@ -17,10 +17,11 @@ Six of their leads were then run on real processes, and four were bugs.
 
 | Part | Regressions | Gaps and older bugs | What held |
 |---|---|---|---|
-| Locks, scans and silent connections | 3, in availability. One is open for the Go client | 2 | 648,507 calls under 225 faults, and 36,354 scans beside 13,015 lease moves |
+| Locks, scans and silent connections | 3, in availability | 2 | 648,507 calls under 225 faults, and 36,354 scans beside 13,015 lease moves |
 | Abandonments, quarantines and comparisons | | 5, of which two lost a last copy and two answered wrongly | About 170,000 commits beside 34 abandonments, and 142,811 calls under 31 faults |
 | Clocks and elections | 1, a late expiry | 1, an early expiry | 187,157 records under 403 faults. Two of the nine runs met a limit of clocks or of v0.1.1 |
 | Large gets, backups and TLS | 1, open | 1, open | 33,974 commits and 76 exports under 76 faults |
+| Short commits, hung holders, promotions | 3, in availability | 1, open | About 134,000 calls under 325 faults, and 97 promotions and restores |
 
 ## Changed tests
 
@@ -47,4 +48,6 @@ A tester compared each with its earlier form. The tests that are not listed are 
 - A feed once stalled for 44 s under overlapping faults on saturated cores, and for 9 s in a second run.
 - TypeScript accepts a certificate with `CN=localhost` and only an IP address as its alternative name, probably by Node.js's own rule.
 - Scans of few live rows among many deleted ones were slow. The cache of deleted keys records only pieces without a live row.
+- Since 35da8679, healthy waiters behind hung holders often need three attempts instead of two, and their throughput fell by up to 20%.
+- `promote --skip-backup` still opens a `restore --until` that the command of v0.1.1 left unfinished.
 - No tester used S3. Newer versions of grpcio were not available.

@@ -11,8 +11,14 @@ func TestRequestOfAClientUnmarksAllItsConnectionsButOneWithoutContact(t *testing
 	holder, waiter, other := &Connection{Shared: &shared}, &Connection{Shared: &shared}, &Connection{Shared: &shared}
 	holder.RecordActivity(time.Second)
 	waiter.RecordActivity(2 * time.Second)
+	if holder.isMarkedSilent() || waiter.isMarkedSilent() {
+		t.Fatal("a connection is marked before any limit")
+	}
 	holder.markSilent()
 	holder.recordLimit(3 * time.Second)
+	if waiter.RecordContact(3500 * time.Millisecond); !holder.isMarkedSilent() {
+		t.Error("a probe has unmarked a client that sends no request")
+	}
 	if !waiter.isMarkedSilent() {
 		t.Error("the limit has not marked another connection of a silent client")
 	}
