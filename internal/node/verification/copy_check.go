@@ -57,8 +57,25 @@ func (v *Verifier) CheckCopy(check replica.CopyCheck, done func(replica.CopyChec
 	}
 	s.callReplicas(func(int) request { return request{generation: capabilityProbe} }, func() {
 		s.isLegacy = !s.responses[referenceIndex].isExtended
-		s.exchangeDisputes(s.compareNextPage)
+		s.inheritDifference(func() { s.exchangeDisputes(s.compareNextPage) })
 	})
+}
+
+// inheritDifference gives a learner the difference of its reference, since it may lead the group before the next pass. It then calls done.
+func (s *copyStep) inheritDifference(done func()) {
+	// Only a replica with a difference lists the learners after the voters.
+	own, reference := s.responses[copyIndex].state.Voters, s.responses[referenceIndex].state.Voters
+	if s.HasDifference || slices.Index(reference, s.Copy) < len(own) {
+		done()
+		return
+	}
+	s.callReplicas(func(index int) request {
+		if index == referenceIndex {
+			return request{}
+		}
+		// With an ObservedAt of zero, the verdict of any pass takes precedence.
+		return request{verdict: &replica.Verdict{HasDifference: true}}
+	}, done)
 }
 
 func (s *copyStep) endStep(status replica.CopyCheckStatus) {
