@@ -156,6 +156,7 @@ The [design decisions](../README.md) have their own index.
 - [After an upgrade, a lost node was rebuilt only after the repair delay](replication/lost-voter-waits-for-the-repair-delay.md)
 - [A blocked move kept a group from replacing a lost voter](replication/blocked-move-delays-a-repair.md)
 - [The evacuation of an exhausted disk deleted the last copy of a row](replication/evacuation-deletes-the-last-copy.md)
+- [A rebuilt leader removed the voter with the last copy of a row](replication/rebuilt-leader-removes-the-last-copy.md)
 - [A decision deleted the last copy of a row on an exhausted disk](replication/decision-deletes-the-last-copy.md)
 - [A lost row stayed missing for as long as a voter was down](replication/first-comparison-waits-for-a-stopped-voter.md)
 - [A node that was upgraded during a long stop made the majority refuse intact keys](replication/kept-rows-are-refused-by-the-majority.md)
