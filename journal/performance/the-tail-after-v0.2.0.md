@@ -20,6 +20,19 @@ The work had three aims: amplify no stall, leave a slow leader early and cheaply
 - The old build's stall ratio overstates the gain. Its transfers waited out the stall in admission and routing, and the p99 fell only from about 1,470 to 1,300 ms.
 - The lease move's median meets the target, but its p90 was 3.8 to 8.7 R and its maximum 5.0 to 12.3.
 
+## The main job's runs
+
+The skeleton's rows have its runs of 10 s after the newer build. R was 3.6 ms in the run that lost 5.4 cores, and otherwise 2.6 to 2.9. A fresh read's p50 on 9 nodes was 3.2, 3.2 and 3.4 ms.
+
+| Nodes, D | Program | p50, ms | p99, ms (target twice the skeleton's) | p99.9, ms | Failed requests | KB written per transfer (target 7 on 60 nodes) | Stolen cores |
+|---|---|---|---|---|---|---|---|
+| 9, 60 s | a98bd80c | 4.7, 4.7, 5.0 | 8.5, **13.5**, 14.1 | 16, 26, 35 | 0 | 8.3, 8.3, 8.2 | 0, 0, 0.1 |
+| | 17f167f2 | 4.7, 4.6, 5.2 | 14.4, 10.4, 14.2 | 40, 27, 23 | 0 | 9.0, 9.0, 8.6 | 0, 0, 0.2 |
+| | Skeleton | 3.1, 3.2, 3.2 | 20.7, 4.3, 21.9 | 64, 17, 67 | | | |
+| 60, 180 s | a7efe460 | 22.4, 19.7, 16.8 | **78.5, 170, 54.1** | 268, 245, 111 | 0 | **8.7, 8.9, 9.1** | 0.4, 0, 0 |
+| | 17f167f2 | 502, 21.4, 20.4 | 5,001, 98.1, 130 | 5,001, 152, 303 | 727,988, 0, 0 | 9.4, 10.4, 10.4 | 5.4, 0, 0 |
+| | Skeleton | 8.0, 8.2, 7.7 | 10.9, 11.5, 11.7 | 13, 16, 15 | | | |
+
 ## Stages
 
 The new build's three runs, in ms. The script omits stages below 0.15 ms.

@@ -44,3 +44,26 @@ v0.2.1 served 168 to 198/s in six runs, and v0.1.1 175 to 203/s in five. A seven
 - An interrupted backup printed nothing. `timeout` sends SIGINT twice, and a second signal ends the command at once, which is the likely cause.
 - A script chose tables to damage by their parity files, and one of those had no table after the node's stop.
 - The copy for waiting batches needed over 800 ms to send them, so the holder met the blocking limit.
+
+## The main job beside v0.1.1
+
+49573068 alternated with 17f167f2 in three rounds, on 9 nodes at 50,000 transfers/s for 180 s. Its first run lasted 300 s. It precedes the last fixes of v0.2.2.
+[docs/benchmarks.md](../../docs/benchmarks.md#the-main-job) has the method. **The runs show neither a gain nor a loss in the p99.** No request failed or was ambiguous, and no check found a violation.
+
+| Figure | 49573068 | 17f167f2 | 49573068 on 60 nodes |
+|---|---|---|---|
+| p50, ms | 5.6, 4.5, 4.5 | 7.3, 4.5, 4.7 | 21.1, 17.8 |
+| p99, ms | 177, 13.7, 11.8 | 60.1, 12.6, 18.6 | 187, 74.5 |
+| Its time in syncs, ms | 136, 7.5, 6.6 | 39, 6.9, 11.1 | 129, 44 |
+| The skeleton's p99, ms | 24.7, 3.8, 9.6 | | 11.0, 10.8 |
+| p99 over the skeleton's (target 1.5) | **7.2, 3.6**, 1.2 | | **17, 6.9** |
+| Slowest transfer, ms | 1,732, 49, 40 | 239, 52, 193 | 648, 619 |
+| CPU per transfer, µs | 420, 416, 416 | 408, 417, 417 | 461, 472 |
+| KB written per transfer | 8.4, 8.6, 8.6 | 8.7, 9.3, 9.2 | 8.7, 8.8 |
+| Stolen cores | 0.1, 0, 0 | 1.2, 0, 0 | 0.1, 0 |
+
+- The first round was the slowest for both builds and for the skeleton on 9 nodes, which suggests a slow phase of the host's disk. The disk was not traced.
+- The run of 300 s had its worst second, with a p99 of 1,483 ms, between seconds 100 and 110. Its greater length therefore does not explain that stall.
+- A third run on 60 nodes did not fit into the machine's time, and v0.1.1 did not run at that size. a7efe460 had [54 to 170 ms](../performance/the-tail-after-v0.2.0.md#the-main-jobs-runs) there.
+- The published runs on 9 nodes had been shortened to 60 s, and their target loosened to twice the skeleton's p99. Both are restored.
+- The [coordinator crash](../transactions/coordinator-crash-at-peak.md#with-the-stored-steps-of-failovers) on 60 nodes passed once in each round.

@@ -65,3 +65,16 @@ Three alternating runs of 10 s, on a host that was contended during the first th
 |---|---|---|---|
 | 7fe148df (v0.2.0) | 6,819, 3,016, 722 | 156,346, 135, 0 | 43, 44, 3 |
 | 9bd3fb8e (v0.2.1) | 5,017, 421, 279 | 70,541, 0, 0 | 151, 5, 1 |
+
+## With the stored steps of failovers
+
+Since f66111466, each failover changes the directory, also without an expiry rule. These are all runs of 49573068, with the documented command on 32 quiet cores.
+None failed a request or found a violation, and the reads are in the range of the earlier quiet runs. No earlier build ran beside them, and no host was starved.
+
+| | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| Longest read, ms | 456 | 348 | 289 |
+| Longest read of the stranded keys, ms | 388 | 341 | 206 |
+| Longest write, ms | 1,193 | 1,085 | 492 |
+| Recovery of 99% of the 3,070 transactions, ms | 351 | 255 | 238 |
+| Stolen cores | 0.09 | 0.02 | 0 |
