@@ -271,6 +271,7 @@ The [design decisions](../README.md) have their own index.
 - [Slow syncs beside one wrong wall clock stepped cluster time](replication/slow-syncs-beside-a-wrong-wall-clock-step-cluster-time.md)
 - [One slewed clock shortened ages and retention periods](replication/slewed-clock-shortens-ages.md)
 - [A slewed node with an outage still expired rows early](replication/slewed-node-with-an-outage-expires-rows-early.md)
+- [A slewed node that ran alone expired rows early](replication/slewed-node-that-runs-alone-expires-rows-early.md)
 - [A slew after a clock correction suspended expiry](replication/slew-after-a-correction-suspends-expiry.md)
 - [One fast wall clock after crashes made a new rule expire rows early](replication/fast-wall-clock-hides-the-steps-of-crashes.md)
 - [Restarts took seconds after many crashes](replication/restarts-take-seconds-after-many-crashes.md)

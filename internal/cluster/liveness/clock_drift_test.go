@@ -144,3 +144,57 @@ func TestRestartAfterSlowSyncsRenewsNoCorrectionOnItsPeers(t *testing.T) {
 		requireAtLeast(t, "age", measuredAge, c.now-writtenAt-2*maxToleratedSync)
 	}
 }
+
+// runAlone stops the peers of n for outageTime, and starts them again.
+func (c *testCluster) runAlone(n *testNode, outageTime time.Duration) {
+	for _, peer := range c.nodes {
+		peer.isPaused = peer != n
+	}
+	for range outageTime / stepDuration {
+		c.runStep()
+		c.messages = nil
+	}
+	for _, peer := range c.nodes {
+		if peer != n {
+			c.restartNode(peer)
+			peer.isPaused = false
+		}
+	}
+}
+
+// getRowAge returns the age that a rule of ruleAge computes on n for a row with timestamp.
+func (n *testNode) getRowAge(timestamp hlc.Timestamp, ruleAge time.Duration) time.Duration {
+	step, now := n.GetClockStep(), n.config.Clock.Peek()
+	return now.Sub(timestamp) - n.GetStepHistory().SumSkippedTimeWith(step, now, ruleAge) - n.GetUnobservedLead(ruleAge)
+}
+
+// No node measures what the slewed node gains while its peers are down.
+func TestSlewedNodeThatRunsAloneAddsNoAgeToRows(t *testing.T) {
+	const ruleAge = time.Minute
+	for _, outageTime := range []time.Duration{2 * time.Second, 40 * time.Second} {
+		t.Run(outageTime.String(), func(t *testing.T) {
+			c, slewed, second, _ := startTestCluster(t)
+			c.runFor(2 * ruleAge)
+			slewed.slewPerStep = maxSlewPerStep
+			writtenAt, timestamp := c.now, second.config.Clock.Now()
+			c.runAlone(slewed, outageTime)
+			c.runFor(writtenAt + ruleAge - c.now)
+			for _, n := range c.nodes {
+				age := n.getRowAge(timestamp, ruleAge)
+				requireAtLeast(t, "limit", ruleAge+minDriftStep+2*minHistoryStep, age)
+				requireAtLeast(t, "age", age, ruleAge*3/4)
+			}
+			c.runFor(ruleAge)
+			requireEqual(t, "unobserved_lead", slewed.GetUnobservedLead(ruleAge), 0)
+		})
+	}
+}
+
+func TestOutageOfOnePeerRenewsNoUnobservedLead(t *testing.T) {
+	const ruleAge = 10 * time.Second
+	c := startClusterWithUnobservedLead(t, time.Hour)
+	c.runFor(2 * ruleAge)
+	c.nodes[1].setIsolated(true)
+	c.runFor(ruleAge)
+	requireEqual(t, "unobserved_lead", c.nodes[0].GetUnobservedLead(ruleAge), 0)
+}

@@ -106,9 +106,12 @@ func (t *Tracker) updateUnabsorbedLead(lead, slew time.Duration) {
 }
 
 // GetUnobservedLead estimates the steps in the last age that precede this run and that no node has stored, because
-// all failed at once or ran an earlier release. It returns the lead that cluster time has yet to absorb.
+// all failed at once or ran an earlier release, and what this node's clock has gained while no other zone replied.
+// It returns the lead that cluster time has yet to absorb.
 func (t *Tracker) GetUnobservedLead(age time.Duration) time.Duration {
-	if t.config.ReadMonotonic()-t.startedAt >= age+promiseDuration+maxRestartDelay || t.unabsorbedLead <= wallTolerance {
+	// The monotonic clock that measures this period may itself be fast.
+	period := age + age/hlc.MaxDriftDivisor + promiseDuration + maxRestartDelay
+	if t.config.ReadMonotonic()-max(t.startedAt, t.uncomparedUntil) >= period || t.unabsorbedLead <= wallTolerance {
 		return 0
 	}
 	return min(t.unabsorbedLead, max(age/unobservedLeadDivisor, maxWallLead+maxRestartDelay))

@@ -40,6 +40,14 @@ func TestRareClockFaultsAddNoAge(t *testing.T) {
 				c.runFor(time.Second)
 			})
 		},
+		"slewed node that gains over a minute alone": func(t *testing.T) (age, elapsedTime time.Duration) {
+			c, slewed, _, _ := startTestCluster(t)
+			slewed.slewPerStep = maxSlewPerStep
+			writtenAt, timestamp := c.now, slewed.config.Clock.Now()
+			c.runAlone(slewed, 15*time.Minute)
+			c.runFor(time.Second)
+			return slewed.getRowAge(timestamp, c.now-writtenAt), c.now - writtenAt
+		},
 		"steps that an earlier release has not stored": func(t *testing.T) (age, elapsedTime time.Duration) {
 			const unstoredSteps, ruleAge = 6 * time.Second, 15 * time.Second
 			c := startClusterWithUnobservedLead(t, unstoredSteps)

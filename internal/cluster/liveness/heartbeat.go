@@ -68,6 +68,8 @@ type schedule struct {
 	smallStepLead time.Duration
 	// unabsorbedLead bounds the steps that cluster time has yet to absorb, whichever wall clock is right.
 	unabsorbedLead time.Duration
+	// otherZoneRepliedAt is when the latest reply from another zone arrived, and uncomparedUntil the latest heartbeat that followed none within suspicionTimeout.
+	otherZoneRepliedAt, uncomparedUntil time.Duration
 	// isolationProbedSince is set while each other zone has an overdue peer. A responding peer renews it, and this node's stalls postpone it.
 	isolationProbedSince time.Duration
 	// syncPendingSince is when the oldest ceiling that is not durable was requested.
@@ -353,8 +355,12 @@ func (t *Tracker) HasEverReplied(node kv.NodeID) bool { return t.getOrCreatePeer
 func (t *Tracker) followWallClocks(now, slew time.Duration) {
 	slowest, fastest := time.Duration(math.MaxInt64), time.Duration(math.MinInt64)
 	ownZone := t.directory.FindNode(t.config.NodeID).Zone
+	if now-t.otherZoneRepliedAt > suspicionTimeout {
+		t.uncomparedUntil = now
+	}
 	for p := range t.iteratePeers() {
 		if node := t.directory.FindNode(p.id); node != nil && node.Zone != ownZone && p.hasReplied(now, wallSampleLifetime) {
+			t.otherZoneRepliedAt = max(t.otherZoneRepliedAt, p.repliedAt)
 			slowest, fastest = min(slowest, p.wallOffset+now), max(fastest, p.wallOffset+now)
 		}
 	}
