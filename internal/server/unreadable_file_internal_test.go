@@ -1,10 +1,12 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/lemonfield-pay/parakv/internal/admin/clusterstatus"
+	"github.com/lemonfield-pay/parakv/internal/base/testcheck"
 )
 
 func TestOnlyAnIntactClusterAllowsTheQuarantineOfAnUnreadableFile(t *testing.T) {
@@ -79,4 +81,20 @@ func TestOnlyAGroupThatStaysLeaderlessNeedsTheVote(t *testing.T) {
 			t.Errorf("%s: is_needed=%t, expected %t", name, isNeeded, test.expected)
 		}
 	}
+}
+
+func TestNodeAtANewAddressFindsAGroupThatNeedsItsVote(t *testing.T) {
+	report := &clusterstatus.Report{
+		ClusterID: "0000000000000001", Nodes: []clusterstatus.Node{{NodeID: 1, Address: "former"}},
+		UnavailableGroups: []clusterstatus.Group{{ReplicaNodeIDs: []uint32{1, 2, 3}, DownNodeIDs: []uint32{1, 3}, HasLeaderlessReplica: true}},
+	}
+	reports := slices.Repeat([]*clusterstatus.Report{report}, leaderlessSampleCount)
+	if !isVoteNeeded(reports, 1, "former") {
+		t.Fatal("the group does not need the vote of the node at its former address")
+	}
+	var violation error
+	if !isVoteNeeded(reports, 1, "new") {
+		violation = errors.New("the node does not find itself in the report, and withholds its vote")
+	}
+	testcheck.ExpectFailure(t, "A node at a new address with read errors withholds a needed vote", violation)
 }

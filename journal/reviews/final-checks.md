@@ -67,3 +67,15 @@ v0.2.1 served 168 to 198/s in six runs, and v0.1.1 175 to 203/s in five. A seven
 - A third run on 60 nodes did not fit into the machine's time, and v0.1.1 did not run at that size. a7efe460 had [54 to 170 ms](../performance/the-tail-after-v0.2.0.md#the-main-jobs-runs) there.
 - The published runs on 9 nodes had been shortened to 60 s, and their target loosened to twice the skeleton's p99. Both are restored.
 - The [coordinator crash](../transactions/coordinator-crash-at-peak.md#with-the-stored-steps-of-failovers) on 60 nodes passed once in each round.
+
+## v0.2.2
+
+These ran on a loaded machine, and each names the commit that it covers. **Only the upgrades cover the last fix,** 6995ab51.
+
+| Check | Commit | Result |
+|---|---|---|
+| The 73 scripts of v0.1.1's bugs | 25415ad9 | 72 passed. That of the lost region follows the former runbook, and `runbook_test.go` has the present one |
+| The 114 earlier cases | 25415ad9 | 111 passed, and one is inapplicable. Two passed when repeated: one had failed in its set-up after a second SIGINT, and one served 2,882 conflicting transactions per second against a bound of 5,333 at a load average near 100. It then served 6,607 and 5,647, and v0.2.1 5,989 and 7,322 |
+| A rolling upgrade, its rollback and its finalization, from v0.1.1, v0.1.2, v0.2.0 and v0.2.1 | 6995ab51 | No request failed, of about 7,300 each |
+| The README's two commands on 2 cores, with an empty build cache | e554d14c | Both passed, in 3 and 37 minutes |
+| New seeds | 083fa2eb, 49573068, 25415ad9, 9d26d047 | 2,000, 1,200, 400 and 800. [One failed](../testing/simulation.md#seeds-that-still-fail), as it does on v0.2.1. **The goal of 10,000 after the last fixes is missed:** a seed takes about 10 s of CPU time |

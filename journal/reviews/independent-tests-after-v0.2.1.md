@@ -22,6 +22,9 @@ Six of their leads were then run on real processes, and four were bugs.
 | Clocks and elections | 1, a late expiry | 1, an early expiry | 187,157 records under 403 faults. Two of the nine runs met a limit of clocks or of v0.1.1 |
 | Large gets, backups and TLS | 1, open | 1, open | 33,974 commits and 76 exports under 76 faults |
 | Short commits, hung holders, promotions | 3, in availability | 1, open | About 134,000 calls under 325 faults, and 97 promotions and restores |
+| The second fixes of last copies, drift and leases | 1, open | 4: a lost last copy, an early expiry and two wrong answers | 1.83 million calls under 1,447 faults, in 74 runs on four commits up to e266d34e |
+
+Two of those 74 runs failed, both at 25415ad9. In one, three rows expired 52 to 108 ms early under slews in several zones. In the other, 31 commits were ambiguous with 183 event loops on overloaded cores; it was not repeated.
 
 ## Changed tests
 

@@ -138,4 +138,7 @@ In seed 60003166 of 8a1f6799, two commits are ambiguous while two zones have bee
 other two stopped, and the third was cut off after the restart. That is the known issue "Two running replicas can wait for the third". The checker was left as it is,
 because excusing that wait could hide a longer one.
 
+In seed 101000494 of v0.2.1 and v0.2.2, the first page of a scan of all keys takes 1.088 s without a fault. Its pieces have one key, its loops run every 8 ms, and large reads were queued 903 times in those 3 s.
+The cause was not traced further. `TestScanOfOneKeyPerPieceEndsWithinASecond` is its expected failure.
+
 In seed 60015685 of 6e7ae247, a page of a scan takes 1.148 s without a fault. That is [fixed](../bugs/transactions/one-slow-result-delays-a-page.md).

@@ -29,3 +29,13 @@ In the finder's script, `--keep rows` now restores the row.
 The finder's script kept the row in one run of each trigger.
 
 **Cost.** A group that needs the vote waits 3 s longer, and for three more timeouts of 2 s or more if its other voter is silent.
+
+## At a new address
+
+**Found by** a model that wrote none of the code, testing these fixes. It is a regression of them, and **open**.
+
+The node finds itself in its peers' report by its address. If it restarts at a new one while the system group lacks a majority, the directory keeps the former address, so no group seems to need its vote.
+It exited at each start in 2 of 3 runs. v0.2.1 gives up its rows and votes.
+
+The fix needs the node's ID in the peer cache. Taking any member that is down for this node was rejected, because it could give up a last copy for another node's group.
+`TestNodeAtANewAddressFindsAGroupThatNeedsItsVote` is the expected failure.
