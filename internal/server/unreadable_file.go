@@ -92,14 +92,18 @@ func isVoteNeeded(reports []*clusterstatus.Report, clusterID uint64, ownAddress 
 }
 
 // listUnavailableOwnGroups returns the unavailable groups with a replica on the member at ownAddress, and another one that is up.
+// That one must be in another zone, because one in the same zone is the other end of a move, and completes no majority.
 func listUnavailableOwnGroups(report *clusterstatus.Report, clusterID uint64, ownAddress string) []clusterstatus.Group {
 	index := slices.IndexFunc(report.Nodes, func(member clusterstatus.Node) bool { return member.Address == ownAddress })
 	if index < 0 || report.ClusterID != fmt.Sprintf("%016x", clusterID) {
 		return nil
 	}
-	ownID := report.Nodes[index].NodeID
+	ownID, ownZone := report.Nodes[index].NodeID, report.Nodes[index].Zone
+	isInOwnZone := func(nodeID uint32) bool {
+		return slices.ContainsFunc(report.Nodes, func(member clusterstatus.Node) bool { return member.NodeID == nodeID && member.Zone == ownZone })
+	}
 	return slices.DeleteFunc(slices.Clone(report.UnavailableGroups), func(group clusterstatus.Group) bool {
-		isRunningPeer := func(nodeID uint32) bool { return nodeID != ownID && !slices.Contains(group.DownNodeIDs, nodeID) }
+		isRunningPeer := func(nodeID uint32) bool { return !isInOwnZone(nodeID) && !slices.Contains(group.DownNodeIDs, nodeID) }
 		return !slices.Contains(group.ReplicaNodeIDs, ownID) || !slices.ContainsFunc(group.ReplicaNodeIDs, isRunningPeer)
 	})
 }

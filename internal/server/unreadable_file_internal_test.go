@@ -98,3 +98,15 @@ func TestNodeAtANewAddressFindsAGroupThatNeedsItsVote(t *testing.T) {
 	}
 	testcheck.ExpectFailure(t, "A node at a new address with read errors withholds a needed vote", violation)
 }
+
+func TestDestinationOfAMoveInTheSameZoneNeedsNoVote(t *testing.T) {
+	for zone, expected := range map[string]bool{"a": false, "b": true} {
+		report := &clusterstatus.Report{
+			ClusterID: "0000000000000001", Nodes: []clusterstatus.Node{{NodeID: 1, Address: "own", Zone: "a"}, {NodeID: 4, Zone: zone}},
+			UnavailableGroups: []clusterstatus.Group{{ReplicaNodeIDs: []uint32{1, 2, 3, 4}, DownNodeIDs: []uint32{1, 2, 3}, HasLeaderlessReplica: true}},
+		}
+		if isNeeded := isVoteNeeded(slices.Repeat([]*clusterstatus.Report{report}, leaderlessSampleCount), 1, "own"); isNeeded != expected {
+			t.Errorf("is_needed=%t beside a running replica in zone=%s, expected %t", isNeeded, zone, expected)
+		}
+	}
+}

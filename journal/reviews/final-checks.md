@@ -70,7 +70,7 @@ v0.2.1 served 168 to 198/s in six runs, and v0.1.1 175 to 203/s in five. A seven
 
 ## v0.2.2
 
-These ran on a loaded machine, and each names the commit that it covers. **Only the upgrades cover the last fix,** 6995ab51.
+These ran on a loaded machine, and each names the commit that it covers. **The fixes after those commits have only their own tests, their scripts and CI.**
 
 | Check | Commit | Result |
 |---|---|---|

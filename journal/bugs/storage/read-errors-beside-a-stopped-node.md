@@ -39,3 +39,10 @@ It exited at each start in 2 of 3 runs. v0.2.1 gives up its rows and votes.
 
 The fix needs the node's ID in the peer cache. Taking any member that is down for this node was rejected, because it could give up a last copy for another node's group.
 `TestNodeAtANewAddressFindsAGroupThatNeedsItsVote` is the expected failure.
+
+## During a move and a partition
+
+**Found by** a model that wrote none of the code, testing the last fixes. No tester has tried this one.
+
+A node with read errors gave up a last copy while its zone was cut off and every group served. Only the destination of a move in its own zone responded, whose learner had no leader and counted as a running peer.
+A peer now counts only in another zone. `TestDestinationOfAMoveInTheSameZoneNeedsNoVote` failed without that. The finder's script passes.
